@@ -21,8 +21,13 @@ public record Shipment(
    *
    * @param logEnd the durable end of the tenant's log; zero if the shipment has no segments
    * @param partsMissing whether a segment was skipped because this server does not hold its parts
+   * @param dropped whether the tenant's log has ended with the drop of its namespace
    */
-  public record Receipt(long logEnd, boolean partsMissing) {}
+  public record Receipt(long logEnd, boolean partsMissing, boolean dropped) {
+    public Receipt(long logEnd, boolean partsMissing) {
+      this(logEnd, partsMissing, false);
+    }
+  }
 
   public long getUploadBytes() {
     return uploads.stream().mapToLong(ObjectRef::size).sum();

@@ -123,7 +123,8 @@ public final class LogReceiver {
       }
     }
     long logEnd = tenant.appendSegments(segments, shipment.releasedTo());
-    if (tenant.getState().dropped()) {
+    boolean dropped = tenant.getState().dropped();
+    if (dropped) {
       // An older copy of the spool ends the tenant a second time: with a gap and a later drop.
       for (Segment segment : segments) {
         if (segment.dropsNamespace() && segment.to() > logEnd) {
@@ -139,7 +140,7 @@ public final class LogReceiver {
               .mapToLong(Segment::to)
               .reduce(logEnd, Math::max);
     }
-    return new Shipment.Receipt(logEnd, partsMissing);
+    return new Shipment.Receipt(logEnd, partsMissing, dropped);
   }
 
   /**

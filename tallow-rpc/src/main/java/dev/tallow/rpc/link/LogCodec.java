@@ -130,12 +130,19 @@ final class LogCodec {
     ByteOutput output = new ByteOutput();
     output.writeUnsigned(receipt.logEnd());
     output.writeByte(receipt.partsMissing() ? 1 : 0);
+    if (receipt.dropped()) {
+      // Agents of release 0.3.0 ignore this byte.
+      output.writeByte(1);
+    }
     return output.toArray();
   }
 
   static Shipment.Receipt decodeReceipt(byte[] content) throws CorruptObjectException {
     ByteInput input = new ByteInput("receipt", content, 0, content.length);
-    return new Shipment.Receipt(input.readUnsigned(), input.readByte() != 0);
+    return new Shipment.Receipt(
+        input.readUnsigned(),
+        input.readByte() != 0,
+        input.getRemaining() > 0 && input.readByte() != 0);
   }
 
   /** Encodes each range as its difference from the previous one. */

@@ -24,8 +24,6 @@ final class TenantIdentity {
       new Gap(
           Gap.Cause.CAPTURE_LOSS,
           "the spool was emptied or replaced by a copy without the tenant's id");
-  private static final Gap LOST_DROP =
-      new Gap(Gap.Cause.CAPTURE_LOSS, "an older copy of the spool lacks the namespace's drop");
 
   private final String name;
   private final WalSource source;
@@ -153,11 +151,7 @@ final class TenantIdentity {
         long namespaceId = candidate.namespaceId();
         candidate = null;
         if (source.findIncarnation(name, namespaceId).orElse(0) > tenant.incarnation()) {
-          // The queued log may hold writes of the later namespace.
-          queue.evict(LOST_DROP);
-          if (tenant.equals(queue.getState().tenant())) {
-            queue.discard(state.sealedTo(), true);
-          }
+          queue.endTenant(tenant);
         } else {
           source.recordTenantId(tenant, namespaceId);
           recordedTenant = tenant;

@@ -277,6 +277,9 @@ final class TenantShipper {
         () -> {
           if (receipt.logEnd() >= shipment.segments().get(0).to()) {
             spool.release(shipment.tenant(), findReleaseTime(shipment, receipt));
+          } else if (receipt.dropped() && !receipt.partsMissing()) {
+            // The refused log belongs to a later namespace of this name, which needs its own id.
+            spool.endTenant(shipment.tenant());
           } else if (!receipt.partsMissing()) {
             throw new IOException(
                 "the remote site did not accept the log after %d; its log ends at %d"

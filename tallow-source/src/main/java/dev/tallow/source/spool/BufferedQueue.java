@@ -323,6 +323,12 @@ final class BufferedQueue implements TenantSpool {
   }
 
   @Override
+  public void endTenant(TenantId tenant) throws IOException {
+    flushSegments();
+    queue.endTenant(tenant);
+  }
+
+  @Override
   public SpoolState admitBaseline() throws IOException {
     queue.admitBaseline();
     return getState();

@@ -13,7 +13,25 @@ import java.util.Map;
 
 /** Builds the changes that turn a tenant's log into a reported gap. */
 public final class Evictions {
+  private static final Gap LOST_DROP =
+      new Gap(Gap.Cause.CAPTURE_LOSS, "an older copy of the spool lacks the namespace's drop");
+
   private Evictions() {}
+
+  /** See {@link TenantSpool#endTenant}. */
+  static List<SpoolChange> listLostDropChanges(SpoolState state, TenantId tenant, long now) {
+    boolean isCurrent = tenant.equals(state.tenant());
+    if (!isCurrent && state.queue().stream().noneMatch(queued -> queued.tenant().equals(tenant))) {
+      return List.of();
+    }
+    List<SpoolChange> changes = new ArrayList<>(listEvictionChanges(state, LOST_DROP, now));
+    if (isCurrent) {
+      long gapEnd = state.sealedTo() + 1;
+      listGapSegments(gapEnd, gapEnd + 1, LOST_DROP, true)
+          .forEach(drop -> changes.add(new SpoolChange.Append(drop)));
+    }
+    return changes;
+  }
 
   /** Replaces the queue by gaps and starts discarding. The events precede any deletion. */
   static List<SpoolChange> listEvictionChanges(SpoolState state, Gap cause, long now) {

@@ -362,6 +362,11 @@ public final class TenantQueue implements TenantSpool {
                 clock.millis()));
   }
 
+  @Override
+  public void endTenant(TenantId tenant) throws IOException {
+    commitAndDeleteOrphans(state -> Evictions.listLostDropChanges(state, tenant, clock.millis()));
+  }
+
   /**
    * Commits changes that advance the part epoch, then deletes the earlier parts that are unused.
    */

@@ -94,6 +94,12 @@ public interface TenantSpool extends PartStore {
   /** Replaces the queued log by a gap, and discards new log until {@link #admitBaseline}. */
   void evict(Gap gap) throws IOException;
 
+  /**
+   * Ends {@code tenant}, whose drop the spool has lost. Its queued log may hold writes of a later
+   * namespace, and becomes a gap. Does nothing if the queue has no log and no id of {@code tenant}.
+   */
+  void endTenant(TenantId tenant) throws IOException;
+
   /** Keeps log again, for a full that is about to take its snapshots. Idempotent. */
   SpoolState admitBaseline() throws IOException;
 

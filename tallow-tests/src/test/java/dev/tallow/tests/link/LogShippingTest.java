@@ -224,4 +224,22 @@ class LogShippingTest {
     waitUntilDrained("dropped");
     assertThat(catalog.refresh().logEnd()).isEqualTo(10);
   }
+
+  @Test
+  void idThatTheRemoteSiteKnowsAsDroppedEndsAtTheSource() throws Exception {
+    TenantSpool queue = rig.spool.open("dropped");
+    TenantId droppedId = queue.register().tenant();
+    Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, "the spool was replaced");
+    TenantCatalog catalog = rig.openRepository().open(droppedId);
+    catalog.appendSegments(Evictions.listGapSegments(0, 10, gap, true), 0);
+    queue.append(Segment.ofGap(0, 20, gap));
+    rig.appendSegment("dropped", 1000);
+
+    rig.startAgents(1);
+    waitUntilDrained("dropped");
+
+    assertThat(catalog.refresh().logEnd()).isEqualTo(10);
+    assertThat(queue.refresh().tenant()).isNull();
+    assertThat(queue.register().tenant()).isGreaterThan(droppedId);
+  }
 }
