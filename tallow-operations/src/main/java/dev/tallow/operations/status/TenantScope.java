@@ -101,7 +101,11 @@ public record TenantScope(TenantId tenant) {
             restrictLink(report.link()),
             report.lastReceivedAt(),
             List.of(),
-            Stream.concat(restrictStalls(report.stalls()).stream(), describePromotion(report))
+            Stream.of(
+                    restrictStalls(report.stalls()).stream(),
+                    describePromotion(report),
+                    describeFailback(report))
+                .flatMap(stalls -> stalls)
                 .toList(),
             report.tenants().stream()
                 .map(RemoteTenant::withoutDivergedCuts)
@@ -130,6 +134,20 @@ public record TenantScope(TenantId tenant) {
                     divergence.from(),
                     "the tenant is promoted, and its token cannot see the promoted copy's backups",
                     "ask the operator"));
+  }
+
+  private Stream<Stall> describeFailback(RemoteReport report) {
+    return report.tenants().stream()
+        .flatMap(catalog -> Stream.ofNullable(catalog.controls().failover()))
+        .filter(failover -> !failover.isActive())
+        .map(
+            failover ->
+                new Stall(
+                    "backup",
+                    tenant.name(),
+                    failover.phaseTime(),
+                    "the tenant has failed back, and this token sees only the promoted copy's backups",
+                    "ask the operator for a new token"));
   }
 
   private List<Event> readOwnEvents(SiteReader<?> site, int limit)

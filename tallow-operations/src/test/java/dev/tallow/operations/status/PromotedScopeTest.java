@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Stall;
 import dev.tallow.remote.catalog.Controls;
@@ -19,6 +20,12 @@ class PromotedScopeTest {
   private static final long LOG_END = 900;
 
   private static RemoteReport readReport(long divergenceEnd) throws Exception {
+    return readReport(
+        Controls.NONE.withDivergence(
+            new Controls.Divergence(new TenantId("acme", 600), SYNC_POINT, divergenceEnd)));
+  }
+
+  private static RemoteReport readReport(Controls controls) throws Exception {
     RemoteTenant catalog =
         new RemoteTenant(
             TENANT.toString(),
@@ -33,8 +40,7 @@ class PromotedScopeTest {
             null,
             new RemoteTenant.Usage(0, 0, 0),
             null,
-            Controls.NONE.withDivergence(
-                new Controls.Divergence(new TenantId("acme", 600), SYNC_POINT, divergenceEnd)),
+            controls,
             null,
             null);
     LinkStatus link = new LinkStatus(true, 0, 0, Map.of(), Map.of(), null);
@@ -72,5 +78,17 @@ class PromotedScopeTest {
 
     assertThat(report.tenants().get(0).getRecoveryPoint()).isEqualTo(LOG_END);
     assertThat(report.stalls()).isEmpty();
+  }
+
+  @Test
+  void tokenOfAPromotedCopyReportsItsFailback() throws Exception {
+    Failover finished =
+        new Failover(TENANT, SYNC_POINT, Failover.Phase.COMPLETE, LOG_END, null, 0, null, null);
+
+    assertThat(readReport(Controls.NONE.withFailover(finished)).stalls())
+        .extracting(Stall::cause)
+        .singleElement()
+        .asString()
+        .contains("has failed back");
   }
 }

@@ -53,7 +53,7 @@ public final class Branches {
     TenantRepository branch = repository.open(divergence.branch());
     Failover failover = branch.getState().controls().failover();
     if (failover == null) {
-      Controls inherited = catalog.refreshLog().controls();
+      CatalogState inherited = catalog.refreshLog();
       branch.commit(update -> createBranch(origin, divergence, inherited, update));
       repository.refreshTenants();
     } else if (!failover.isActive()) {
@@ -66,7 +66,7 @@ public final class Branches {
     var divergence = new Controls.Divergence(branch, branch.incarnation(), Long.MAX_VALUE);
     repository
         .open(branch)
-        .commit(update -> createBranch(branch, divergence, Controls.NONE, update));
+        .commit(update -> createBranch(branch, divergence, update.getState(), update));
     repository.refreshTenants();
   }
 
@@ -92,9 +92,14 @@ public final class Branches {
   }
 
   private static void createBranch(
-      TenantId origin, Controls.Divergence divergence, Controls inherited, CatalogUpdate update) {
+      TenantId origin,
+      Controls.Divergence divergence,
+      CatalogState originState,
+      CatalogUpdate update) {
+    Controls inherited = originState.controls();
     Controls controls = update.getState().controls();
     if (controls.failover() == null) {
+      RetentionPolicy.inheritKeys(originState, update);
       long syncPoint = divergence.from();
       update.setControls(
           (inherited.hold() == null
@@ -319,7 +324,8 @@ public final class Branches {
 
   /**
    * Refuses a cut of the source's id that lacks a promoted copy's writes. The cut is that of {@code
-   * backupId}, or {@code time}, or the newest.
+   * backupId}, or {@code time}, or the newest, which is also refused if another id has later
+   * writes.
    */
   public static void requireUndivergedCut(
       TenantId tenant, CatalogState state, @Nullable String backupId, @Nullable Long time) {
@@ -330,8 +336,16 @@ public final class Branches {
                 .filter(backup -> backup.state() == Backup.State.COMPLETE)
                 .map(Backup::requireCut)
             : Optional.ofNullable(time).or(() -> Chains.findNewestWindow(state).map(Window::to));
+    boolean isNewest = backupId == null && time == null;
+    Failover failover = state.controls().failover();
+    if (isNewest && failover != null && !failover.isActive()) {
+      throw new RefusedException(
+          "tenant %s has failed back, and this token is bound to its promoted copy; ask the operator for a new token, or restore %s for that copy's last backup"
+              .formatted(tenant.name(), tenant));
+    }
     for (Controls.Divergence divergence : state.controls().divergences()) {
-      if (cut.filter(divergence::contains).isPresent()) {
+      if (cut.filter(value -> isNewest ? value < divergence.to() : divergence.contains(value))
+          .isPresent()) {
         throw new RefusedException(
             "tenant %s was promoted at %s; ask the operator to restore its promoted copy, or restore %s for the source's writes that never reached that copy"
                 .formatted(tenant.name(), Instant.ofEpochMilli(divergence.from()), tenant));

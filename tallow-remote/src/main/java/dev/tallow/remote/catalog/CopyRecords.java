@@ -40,8 +40,8 @@ public final class CopyRecords {
   }
 
   /**
-   * Records the source's tenant id. An id other than the origin also gets the divergence, because
-   * the tenant's name selects that id after the failback.
+   * Records the source's tenant id. An id other than the origin also gets the divergence and the
+   * recorded retention, because the tenant's name selects that id after the failback.
    */
   public void recordSource(TenantId branch, Failover step, TenantId source, long protectedFrom)
       throws IOException {
@@ -52,6 +52,8 @@ public final class CopyRecords {
             Branches.setFailover(update, failover.withCopy(failover.getCopy().withSource(source))));
     if (step.phase() == Phase.REPLACED && !source.equals(step.origin())) {
       var divergence = new Controls.Divergence(branch, step.syncPoint(), protectedFrom);
+      CatalogState branchState = repository.open(branch).getState();
+      repository.open(source).commit(update -> RetentionPolicy.inheritKeys(branchState, update));
       repository.open(source).updateControls(controls -> controls.withDivergence(divergence));
     }
   }

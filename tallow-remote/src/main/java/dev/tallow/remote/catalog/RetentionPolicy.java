@@ -49,6 +49,14 @@ final class RetentionPolicy {
     return new Settings(state.conditions().retentionTexts());
   }
 
+  /** Adds the recorded keys of {@code predecessor}, an earlier id of the same customer's data. */
+  static void inheritKeys(CatalogState predecessor, CatalogUpdate update) {
+    Conditions conditions = update.getState().conditions();
+    Map<String, String> texts = new TreeMap<>(predecessor.conditions().retentionTexts());
+    texts.putAll(conditions.retentionTexts());
+    update.setConditions(conditions.withRetention(conditions.unmatchedKeys(), texts));
+  }
+
   long getMinimumMillis() {
     return Retention.getMinimumMillis(effectiveSettings);
   }

@@ -7,6 +7,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.Lineage;
 import dev.tallow.remote.catalog.RestorePlan;
 import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -254,8 +255,7 @@ public final class Restores {
     }
     if (request.backupId() != null) {
       TenantId owner = context.catalog().findTenantOfBackup(request.backupId()).orElse(tenant);
-      Failover ownerFailover = context.catalog().findControls(owner).failover();
-      if (ownerFailover != null && ownerFailover.origin().equals(tenant)) {
+      if (!owner.equals(tenant) && new Lineage(context.catalog()).listIds(tenant).contains(owner)) {
         return owner;
       }
     }
