@@ -15,6 +15,7 @@ import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.restore.DrillRunner;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
+import dev.tallow.rpc.api.HttpSiteReader;
 import dev.tallow.rpc.api.RecoveryViews;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.server.ServerContext;
@@ -76,8 +77,16 @@ record RecoveryRoutes(
     return divergences.isEmpty() ? tenant : divergences.get(divergences.size() - 1).branch();
   }
 
-  private RecoveryViews.Failback startFailback(ApiRequest request) throws IOException {
+  private RecoveryViews.Failback startFailback(ApiRequest request)
+      throws IOException, InterruptedException {
     TenantId branch = findBranch(request);
+    if (Branches.requireFailover(branch, repository.open(branch).refresh())
+        .allowsTrigger(Failover.Trigger.FAILBACK_REQUESTED)) {
+      SourceModeCheck.requireActive(
+          branch.name(),
+          holdExecutor.submit(
+              () -> HttpSiteReader.ofSource(context.settings().get()).readReport(branch.name())));
+    }
     new Branches(repository).requestFailback(branch, request.isSet("dry_run"));
     return describeFailback(branch);
   }
