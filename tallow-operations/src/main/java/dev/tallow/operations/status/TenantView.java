@@ -175,7 +175,7 @@ record TenantView(
       return new Diagnosis(
           State.STALLED,
           "the promoted copy is missing at the remote site",
-          "run 'tallow restore %1$s --latest --to-namespace %1$s', or '%2$s'"
+          "run 'tallow restore %1$s --latest --to-namespace %1$s --keep-ttl', or '%2$s'"
               .formatted(name, failback));
     }
     if (failover.error() != null) {

@@ -55,7 +55,7 @@ record StandbyRoutes(
       }
       if (failover.getCopy().missing() && failover.phase() == Failover.Phase.PROMOTED) {
         throw new RefusedException(
-            "the promoted copy of tenant %s is missing at the remote site; restore it with 'tallow restore %1$s --latest --to-namespace %1$s', or run 'tallow standby failback %1$s'"
+            "the promoted copy of tenant %s is missing at the remote site; restore it with 'tallow restore %1$s --latest --to-namespace %1$s --keep-ttl', or run 'tallow standby failback %1$s'"
                 .formatted(tenant.name()));
       }
       failover = request.isSet("dry_run") ? failover : branches.revertFailback(tenant);
