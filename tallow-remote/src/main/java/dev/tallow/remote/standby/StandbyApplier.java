@@ -307,9 +307,10 @@ public final class StandbyApplier implements Closeable {
     StandbyState.Replica content = standby.replica().withPartialTable(null);
     copy.commitProgress(standby.phase(), cut, cut, content);
     StagingTables.dropUnused(copy.getReplica(), content);
-    // HBase disables a table before it drops, truncates or restores it.
     for (String table : content.staleTables().keySet()) {
-      copy.getReplica().setTableEnabled(table, true);
+      copy.getReplica()
+          .setTableEnabled(
+              table, StaleTableState.isEnabled(catalog.getState(), content, table, cut));
     }
     copy.getReplica().promote(settings);
     StandbyControl.recordPromotion(catalog, copy.getEpoch(), context.clock().millis());

@@ -119,7 +119,7 @@ record Step(long from, long to, List<Operation> operations) {
         .orElse(end);
   }
 
-  private static Stream<TimedOperation> listOperations(CatalogState state, long from, long to) {
+  static Stream<TimedOperation> listOperations(CatalogState state, long from, long to) {
     return state.listSegments(from, to).stream()
         .flatMap(segment -> segment.operations().stream())
         .filter(timed -> timed.commitTime() > from && timed.commitTime() <= to);

@@ -18,8 +18,10 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The tombstones that a promoted copy has. */
+/** The tombstones and the table states that a promoted copy has. */
 interface PromotionCases {
   /** Returns a tenant whose standby has the put {@code r1/d:old/1}. */
   ScriptedTenant createTenant(String name) throws Exception;
@@ -86,6 +88,26 @@ interface PromotionCases {
 
     assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
     assertThat(tenant.scanStandby()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  default void promotionEnablesARestoredTableOnlyIfItsOwnerHas(boolean enabled) throws Exception {
+    ScriptedTenant tenant = createTenant("restored_" + enabled);
+    tenant.logOperation(new Operation.SetTableEnabled(ScriptedTenant.TABLE, false));
+    tenant.logOperation(new Operation.InvalidateTable(ScriptedTenant.TABLE, "restored"));
+    if (enabled) {
+      tenant.logOperation(new Operation.SetTableEnabled(ScriptedTenant.TABLE, true));
+    }
+    tenant.sealSegment();
+
+    StandbyControl.requestPromotion(tenant.catalog);
+    tenant.runApplier();
+
+    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
+    try (Admin admin = getRemoteConnection().getAdmin()) {
+      assertThat(admin.isTableEnabled(tenant.getTableName())).isEqualTo(enabled);
+    }
   }
 
   /** Returns once the promotion has marked a purged tombstone of row r1. */
