@@ -6,6 +6,7 @@ import dev.tallow.common.full.SnapshotReader;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.RegionProbes;
 import dev.tallow.plugin.standby.CutRequest;
 import dev.tallow.plugin.standby.CutRequest.Action;
 import dev.tallow.remote.full.CutSource;
@@ -253,16 +254,13 @@ public final class HBaseCutSource implements CutSource {
                           .setAttribute(CutRequest.ATTRIBUTE, request))
               .toList();
       NavigableMap<byte[], Long> replies = new TreeMap<>(Arrays::compareUnsigned);
-      try (var client = site.getConnection().getTable(table)) {
-        for (Result result : client.get(gets)) {
-          if (!result.containsColumn(ATTRIBUTE, ATTRIBUTE)) {
-            throw new IOException(
-                "a region of table %s cannot pin a cut; install this release's plugin on the remote RegionServers"
-                    .formatted(table));
-          }
-          replies.put(
-              keys.get(replies.size()), Bytes.toLong(result.getValue(ATTRIBUTE, ATTRIBUTE)));
+      for (Result result : RegionProbes.sendProbes(site.getConnection(), table, gets)) {
+        if (!result.containsColumn(ATTRIBUTE, ATTRIBUTE)) {
+          throw new IOException(
+              "a region of table %s cannot pin a cut; install this release's plugin on the remote RegionServers"
+                  .formatted(table));
         }
+        replies.put(keys.get(replies.size()), Bytes.toLong(result.getValue(ATTRIBUTE, ATTRIBUTE)));
       }
       return replies;
     }

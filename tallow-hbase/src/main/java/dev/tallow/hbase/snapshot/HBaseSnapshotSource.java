@@ -14,6 +14,7 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.hbase.Procedures;
+import dev.tallow.hbase.RegionProbes;
 import dev.tallow.plugin.FlushProbe;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -37,7 +38,6 @@ import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.SnapshotType;
-import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.snapshot.SnapshotDoesNotExistException;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
@@ -198,10 +198,10 @@ public final class HBaseSnapshotSource implements SnapshotSource {
 
   /** A region takes writes until it reopens, whatever the table's descriptor says. */
   private boolean isFlushed(TableName name) throws IOException {
-    try (RegionLocator locator = site.getConnection().getRegionLocator(name);
-        Table table = site.getConnection().getTable(name)) {
+    try (RegionLocator locator = site.getConnection().getRegionLocator(name)) {
       List<Get> probes = Stream.of(locator.getStartKeys()).map(FlushProbe::createRequest).toList();
-      return Stream.of(table.get(probes)).allMatch(FlushProbe::isFlushed);
+      return RegionProbes.sendProbes(site.getConnection(), name, probes).stream()
+          .allMatch(FlushProbe::isFlushed);
     }
   }
 

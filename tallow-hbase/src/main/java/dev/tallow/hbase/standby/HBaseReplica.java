@@ -10,6 +10,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.NamespaceTables;
+import dev.tallow.hbase.RegionProbes;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.adapt.TableAdapter;
@@ -46,7 +47,6 @@ import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.util.FutureUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -149,8 +149,7 @@ final class HBaseReplica implements StandbyReplica {
           new Get(startKey.length == 0 ? new byte[1] : startKey)
               .setAttribute(Fence.RELOAD_ATTRIBUTE, attribute));
     }
-    for (Result result :
-        FutureUtils.get(session.getAsyncConnection().getTable(table).getAll(gets))) {
+    for (Result result : RegionProbes.sendProbes(session.getSite().getConnection(), table, gets)) {
       if (!result.containsColumn(attribute, attribute)) {
         throw new RefusedException(
             "a region of standby table %s runs without the Tallow plugin; set %s in the remote hbase-site.xml, and read the RegionServer's log for a linkage fault"

@@ -1,6 +1,10 @@
 package dev.tallow.plugin.source;
 
+import com.google.protobuf.Service;
 import dev.tallow.plugin.PluginLinkage;
+import dev.tallow.plugin.RegionProbeService;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.TableName;
@@ -16,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 @CoreCoprocessor
 public final class SourceRegionObserver implements RegionCoprocessor {
   private volatile @Nullable RegionObserver observer;
+  private volatile @Nullable HRegion probedRegion;
 
   @Override
   @SuppressWarnings("rawtypes")
@@ -27,6 +32,7 @@ public final class SourceRegionObserver implements RegionCoprocessor {
           if (PluginLinkage.findSourceFault().isPresent()) {
             return;
           }
+          probedRegion = region;
           var services = ((HasRegionServerServices) environment).getRegionServerServices();
           if (ServerRecorder.isProtected(region.getRegionInfo())) {
             observer = new RegionHooks(region, services);
@@ -40,5 +46,12 @@ public final class SourceRegionObserver implements RegionCoprocessor {
   @Override
   public Optional<RegionObserver> getRegionObserver() {
     return Optional.ofNullable(observer);
+  }
+
+  @Override
+  public Iterable<Service> getServices() {
+    return PluginLinkage.findSourceFault().isPresent()
+        ? List.of()
+        : List.of(RegionProbeService.createService(() -> Objects.requireNonNull(probedRegion)));
   }
 }

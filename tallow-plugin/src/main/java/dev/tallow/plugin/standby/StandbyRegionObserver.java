@@ -1,19 +1,23 @@
 package dev.tallow.plugin.standby;
 
+import com.google.protobuf.Service;
 import dev.tallow.plugin.CompactedFiles;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.PluginLinkage;
+import dev.tallow.plugin.RegionProbeService;
 import dev.tallow.plugin.VersionLimitObserver;
 import dev.tallow.plugin.source.CellTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
@@ -25,6 +29,7 @@ import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
+import org.apache.hadoop.hbase.regionserver.Region;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.ScanType;
 import org.apache.hadoop.hbase.regionserver.Store;
@@ -53,6 +58,21 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
                   .<RegionObserver>map(UnlinkedRegionObserver::new)
                   .orElse(this),
               cut::releaseAnyCut));
+
+  private volatile @Nullable Region region;
+
+  @Override
+  @SuppressWarnings("rawtypes")
+  public void start(CoprocessorEnvironment environment) {
+    region = ((RegionCoprocessorEnvironment) environment).getRegion();
+  }
+
+  @Override
+  public Iterable<Service> getServices() {
+    return PluginLinkage.findFault(getClass()).isPresent()
+        ? List.of()
+        : List.of(RegionProbeService.createService(() -> Objects.requireNonNull(region)));
+  }
 
   @Override
   public Optional<RegionObserver> getRegionObserver() {

@@ -1,0 +1,118 @@
+package dev.tallow.tests.standby;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+
+import dev.tallow.common.config.Setting;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.snapshot.HBaseCutSource;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.standby.HBasePromotedCopies;
+import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.remote.failover.PromotedCopies;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
+import org.apache.hadoop.hbase.quotas.ThrottleType;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Tallow's requests to the regions of a tenant that has used up its throttle. */
+class ThrottledCopyIT {
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withAgents(0)
+              .withServers(0)
+              .withRegionServers(1)
+              .withSiteProperty(Site.SOURCE, "hbase.quota.enabled", "true")
+              .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true"));
+
+  private static final TenantId TENANT = new TenantId("throttled", 1);
+  private static final TableName TABLE = TableName.valueOf(TENANT.name(), "t");
+  private static final byte[] KEY = Bytes.toBytes("d");
+
+  /** A throttled request fails instead of waiting. */
+  private static final Map<String, String> NO_RETRIES =
+      Map.of(HConstants.HBASE_CLIENT_RETRIES_NUMBER, "0");
+
+  private static final Settings SETTINGS = new Settings(Map.of());
+
+  private static HBaseSite openSite(Setting<String> setting, String name) {
+    String directory = FIXTURE.getCluster().getDirectory() + "/conf/" + name;
+    return HBaseSite.load(new Settings(Map.of(setting.key(), directory)), setting);
+  }
+
+  private static void createThrottledTable(HBaseSite site, boolean readOnly) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin();
+        HBaseSite client = site.deriveSite(NO_RETRIES, Map.of());
+        Table table = client.getConnection().getTable(TABLE)) {
+      admin.createNamespace(NamespaceDescriptor.create(TENANT.name()).build());
+      admin.setQuota(
+          QuotaSettingsFactory.throttleNamespace(
+              TENANT.name(), ThrottleType.REQUEST_NUMBER, 1, TimeUnit.DAYS));
+      admin.createTable(
+          TableDescriptorBuilder.newBuilder(TABLE)
+              .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY))
+              .setReadOnly(readOnly)
+              .build(),
+          new byte[][] {KEY});
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .untilAsserted(
+              () ->
+                  assertThat(catchThrowable(() -> table.get(new Get(KEY))))
+                      .hasStackTraceContaining("RpcThrottlingException"));
+    }
+  }
+
+  @Test
+  @Timeout(value = 3, unit = TimeUnit.MINUTES)
+  void promotedCopyIsCutAndFrozen() throws Exception {
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        HBaseStandby standby = new HBaseStandby(site)) {
+      createThrottledTable(site, false);
+      PromotedCopies copies = new HBasePromotedCopies(site, standby);
+
+      copies.markPromoted(TENANT, 1);
+      var source = new HBaseCutSource(site, () -> SETTINGS, InstantSource.system());
+      assertThat(source.takeCut(TENANT.name(), 0).tables()).hasSize(1);
+      copies.freezeCopy(TENANT, 3);
+
+      assertThat(copies.findFence(TENANT.name()).orElseThrow().promoted()).isFalse();
+    }
+  }
+
+  @Test
+  @Timeout(value = 3, unit = TimeUnit.MINUTES)
+  void readOnlySourceTableGetsASnapshot() throws Exception {
+    try (HBaseSite site = openSite(SiteSettings.SOURCE_HBASE_CONFIG, "source")) {
+      createThrottledTable(site, true);
+      var snapshots = new HBaseSnapshotSource(site, () -> SETTINGS, "tallow-test-");
+
+      assertThat(snapshots.takeSnapshot(TENANT.name(), "t", snapshots.newSnapshotName()))
+          .isPresent();
+    }
+  }
+}
