@@ -10,11 +10,15 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Builds the changes that turn a tenant's log into a reported gap. */
 public final class Evictions {
   private static final Gap LOST_DROP =
       new Gap(Gap.Cause.CAPTURE_LOSS, "an older copy of the spool lacks the namespace's drop");
+
+  private static final Set<Gap.Cause> REQUESTED_CAUSES =
+      Set.of(Gap.Cause.OPERATOR, Gap.Cause.TENANT_REMOVED, Gap.Cause.FAILBACK);
 
   private Evictions() {}
 
@@ -45,13 +49,15 @@ public final class Evictions {
     boolean freesSpace =
         gap.cause() == Gap.Cause.CAP_BREACH || gap.cause() == Gap.Cause.TENANT_REMOVED;
     for (Backfill backfill : state.backfills()) {
-      if (backfill.loss() == null && (freesSpace || backfill.to() > state.releasedTo())) {
+      if (backfill.loss() == null
+          && isEvicted(state, backfill.tenant(), gap)
+          && (freesSpace || backfill.to() > state.releasedTo())) {
         changes.addAll(backfill.listLossChanges(gap, now));
       }
     }
     Map<TenantId, List<Segment>> segmentsByTenant = new LinkedHashMap<>();
-    state
-        .queue()
+    state.queue().stream()
+        .filter(queued -> isEvicted(state, queued.tenant(), gap))
         .forEach(
             queued ->
                 segmentsByTenant
@@ -75,6 +81,16 @@ public final class Evictions {
               state.tenant(), Segment.ofGap(state.sealedTo(), state.sealedTo() + 1, gap), now));
     }
     return changes;
+  }
+
+  /**
+   * A command or a failback concerns the current id. No baseline can replace the log of a dropped
+   * predecessor, so that stays queued.
+   */
+  private static boolean isEvicted(SpoolState state, TenantId tenant, Gap gap) {
+    return state.tenant() == null
+        || tenant.equals(state.tenant())
+        || !REQUESTED_CAUSES.contains(gap.cause());
   }
 
   /** Appends a segment, with an event if it is a gap. */

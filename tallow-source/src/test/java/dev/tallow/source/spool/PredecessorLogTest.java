@@ -1,0 +1,60 @@
+package dev.tallow.source.spool;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.RunFormat;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** The unsent log of a dropped namespace, while a later one has its name. */
+class PredecessorLogTest {
+  private static final byte[] CONTENT = {1, 2, 3};
+
+  private static Segment appendSegment(TenantSpool queue, String partName) throws IOException {
+    long from = queue.register().sealedTo();
+    ObjectRef part =
+        new ObjectRef(partName, CONTENT.length, Checksums.compute(CONTENT), CONTENT.length);
+    Segment segment = new Segment(from, from + 10, List.of(part), List.of(), null);
+    assertThat(queue.storePart(new RunFormat.Encoded(part, CONTENT))).isTrue();
+    assertThat(queue.append(segment)).isTrue();
+    return segment;
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"OPERATOR", "TENANT_REMOVED", "FAILBACK"})
+  void requestedEvictionDiscardsOnlyTheLogOfTheCurrentId(Gap.Cause cause, @TempDir Path directory)
+      throws IOException {
+    Settings settings = new Settings(Map.of("log.cap", "1GB", "link.bandwidth", "8Mbps"));
+    TenantSpool queue =
+        new CappedSpool(
+                Storages.open(new FileObjectStore(directory)),
+                () -> settings,
+                InstantSource.system())
+            .open("acme");
+    Gap gap = new Gap(cause, "requested");
+    Segment lastWrites = appendSegment(queue, "dropped");
+    Segment drop = Evictions.listGapSegments(10, 11, gap, true).get(0);
+    queue.append(drop);
+    appendSegment(queue, "current");
+
+    queue.evict(gap);
+
+    List<Segment> log = queue.refresh().queue().stream().map(SpoolState.Queued::segment).toList();
+    assertThat(log).startsWith(lastWrites, drop);
+    assertThat(log.subList(2, log.size())).isNotEmpty().allMatch(segment -> segment.gap() != null);
+    assertThat(queue.readPart(lastWrites.parts().get(0), 0, CONTENT.length)).isEqualTo(CONTENT);
+  }
+}
