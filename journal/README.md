@@ -154,6 +154,5 @@ the [manual](../README.md#documentation) describes the present.
 - [Audit of the assumptions about HDFS, ZooKeeper and S3](audit-storage-assumptions.md)
 - [Irreversible steps and their evidence](irreversible-steps.md)
 - [Tests of release 0.3.0 and of its fixes](audit-release-0.3.0.md)
-- [Fixes that are written but not merged](unmerged-fixes.md)
 - Suspicions about [cells](suspicions-cells.md) and about [servers](suspicions-server.md)
 - [Review of structure and vocabulary](style-review.md)
