@@ -2,16 +2,21 @@ package dev.tallow.hbase;
 
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.regionserver.StoreUtils;
 
-/** The attributes that decompression needs and an HFile lacks, such as a ZSTD dictionary's path. */
+/**
+ * The attributes that a reader needs and an HFile lacks: a ZSTD dictionary's path, other options of
+ * codecs, and the names of master keys.
+ */
 public final class CodecOptions {
   public static final String DICTIONARY_KEY = "hbase.io.compress.zstd.dictionary";
 
-  private static final String PREFIX = "hbase.io.compress.";
+  private static final Pattern KEYS =
+      Pattern.compile("hbase\\.(io\\.compress|crypto\\.master)\\..*");
 
   private CodecOptions() {}
 
@@ -23,7 +28,7 @@ public final class CodecOptions {
     Map<String, String> options = new HashMap<>();
     for (Map.Entry<String, String> entry :
         StoreUtils.createStoreConfiguration(new Configuration(false), table, family)) {
-      if (entry.getKey().startsWith(PREFIX)) {
+      if (KEYS.matcher(entry.getKey()).matches()) {
         options.put(entry.getKey(), entry.getValue());
       }
     }

@@ -24,9 +24,12 @@ public final class TableAdapter {
           "READONLY|COMPACTION_ENABLED|hbase\\.table\\.max\\.rowsize|hbase\\.server\\.keyvalue\\.maxsize|"
               + CoprocessorAttribute.KEY.pattern());
 
-  /** In a descriptor, these replace the site's own coprocessors, the fence included, and keys. */
+  /** In a descriptor, these replace the site's own coprocessors, the fence included. */
   private static final Pattern SITE_KEYS =
-      Pattern.compile("hbase\\.(coprocessor\\.(.*\\.classes|enabled)|crypto\\..*)");
+      Pattern.compile("hbase\\.coprocessor\\.(.*\\.classes|enabled)");
+
+  /** A copy's files are encrypted under the site's master key, which these would replace. */
+  private static final Pattern CRYPTO_KEYS = Pattern.compile("hbase\\.crypto\\..*");
 
   private static final Pattern CONFIGURATION_KEY =
       Pattern.compile("SPLIT_POLICY|FLUSH_POLICY|(hbase|hfile|hadoop|io|fs|dfs)\\..*");
@@ -97,6 +100,7 @@ public final class TableAdapter {
       if (purpose != Purpose.SOURCE_SERVING) {
         map.suspendKeys(SITE_KEYS);
       }
+      map.suspendKeys(CRYPTO_KEYS);
       for (Map.Entry<String, String> entry : map.toMap().entrySet()) {
         if (!isSupported(entry.getKey(), entry.getValue().strip(), purpose)) {
           map.suspendKey(entry.getKey());

@@ -97,6 +97,9 @@ final class SourceBoundTenant {
       KeyStore keys = KeyStore.getInstance("JCEKS");
       keys.load(null, password);
       keys.setKeyEntry("master", createKey(site.name()), password, null);
+      if (site == Site.SOURCE) {
+        keys.setKeyEntry("tenant", createKey("tenant"), password, null);
+      }
       try (OutputStream output = Files.newOutputStream(file)) {
         keys.store(output, password);
       }
@@ -168,6 +171,9 @@ final class SourceBoundTenant {
         newTable("local_jar").setValue("coprocessor$1", localJar.toUri() + observer),
         newTable("migrating"),
         newTable("n".repeat(230)),
+        newTable("own_key")
+            .setValue("hbase.crypto.master.key.name", "tenant")
+            .modifyColumnFamily(RevertCases.newFamily("d").setEncryptionType("AES").build()),
         newTable("tuned")
             .setMaxFileSize(1 << 20)
             .setRegionReplication(2)
