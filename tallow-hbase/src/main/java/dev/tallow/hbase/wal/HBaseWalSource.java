@@ -136,7 +136,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public Set<String> listTenants() throws IOException {
-    return cluster.listTenants();
+    return cluster.namespaces().listNamespaces();
   }
 
   @Override
@@ -191,7 +191,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public Set<String> listTenantsOn(String server) throws IOException {
-    return server.equals(JOURNAL_SERVER) ? listTenants() : cluster.listTenantsOn(server);
+    return server.equals(JOURNAL_SERVER) ? cluster.listTenants() : cluster.listTenantsOn(server);
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.TableName;
 
@@ -54,8 +55,11 @@ record SourceCluster(
         table.getQualifierAsString());
   }
 
+  /** Includes dropped namespaces, because capture may not have reached their drops. */
   Set<String> listTenants() throws IOException {
-    return namespaces.listNamespaces();
+    Set<String> tenants = new TreeSet<>(namespaces.listNamespaces());
+    tenants.addAll(namespaces.listRecordedNamespaces());
+    return tenants;
   }
 
   /** Whether the master has not fenced the server. */

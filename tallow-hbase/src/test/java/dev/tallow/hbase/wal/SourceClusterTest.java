@@ -70,6 +70,14 @@ class SourceClusterTest {
         .containsOnly(expectedLive);
   }
 
+  @Test
+  void serverWithoutRecordsDelaysATenantThatWasDroppedSince() throws IOException {
+    createMarker("data/kept/t");
+    cluster.namespaces().recordIncarnation("dropped", 1, 2);
+
+    assertThat(cluster.listTenantsOn("host,1,2")).containsOnly("kept", "dropped");
+  }
+
   private void createMarker(String name) throws IOException {
     Path marker = directory.resolve(name);
     Files.createDirectories(marker.getParent());
