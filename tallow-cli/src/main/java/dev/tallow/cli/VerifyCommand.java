@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -63,22 +64,31 @@ final class VerifyCommand extends Subcommand {
     List<VerifyResult> results = verifyTenants(tenants, smallTenants, problems);
     TextTable table = new TextTable("TENANT", "OBJECTS", "BYTES", "RESULT");
     for (VerifyResult result : results) {
+      List<String> messages = listProblems(result);
       table.addRow(
           result.tenant(),
           result.objectCount(),
           Units.formatSize(result.byteCount()),
-          result.problems().isEmpty() ? "ok" : "damaged");
-      result
-          .problems()
-          .forEach(problem -> problems.add("tenant " + result.tenant() + ": " + problem));
-      for (String message : result.quarantined()) {
-        System.err.printf(
-            "tallow: tenant %s: earlier damage remains: %s%n", result.tenant(), message);
-      }
+          messages.isEmpty() ? "ok" : "damaged; restorable: " + formatWindows(result));
+      messages.forEach(message -> problems.add("tenant " + result.tenant() + ": " + message));
     }
     print(new Result(problems.isEmpty(), problems, results), table::toString);
     problems.forEach(problem -> System.err.println("tallow: " + problem));
     return problems.isEmpty() ? 0 : TallowCommand.FAILURE;
+  }
+
+  private static List<String> listProblems(VerifyResult result) {
+    List<String> messages = new ArrayList<>(result.problems());
+    result.quarantined().forEach(message -> messages.add("earlier damage remains: " + message));
+    return messages;
+  }
+
+  private static String formatWindows(VerifyResult result) {
+    return result.windows().isEmpty()
+        ? "nothing"
+        : result.windows().stream()
+            .map(window -> window.from() + " to " + window.to())
+            .collect(Collectors.joining(", "));
   }
 
   private static boolean isSmall(RemoteTenant report) {

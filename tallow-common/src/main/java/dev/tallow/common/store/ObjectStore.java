@@ -51,7 +51,7 @@ public interface ObjectStore {
 
   /**
    * Reads {@code maxLength} bytes, or fewer if the object ends first. A {@code maxLength} of zero
-   * checks that the object exists now, without any cache.
+   * checks that the object exists now, and discards what is cached of it.
    */
   default byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
     return slice(read(name), offset, maxLength);

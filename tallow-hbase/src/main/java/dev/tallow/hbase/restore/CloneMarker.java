@@ -3,6 +3,7 @@ package dev.tallow.hbase.restore;
 import dev.tallow.hbase.Procedures;
 import java.io.IOException;
 import java.util.Collections;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -57,9 +58,12 @@ record CloneMarker(String snapshotName, TableName staging, TableName target) {
   }
 
   /** Must precede {@link #removeFromTarget} for every table of the job. */
-  static void recordPublication(Admin admin, String stagingNamespace) throws IOException {
+  static void recordPublication(
+      Admin admin, String stagingNamespace, Map<String, String> otherProperties)
+      throws IOException {
     admin.modifyNamespace(
         NamespaceDescriptor.create(stagingNamespace)
+            .addConfiguration(otherProperties)
             .addConfiguration(PUBLISHED_KEY, "true")
             .build());
   }

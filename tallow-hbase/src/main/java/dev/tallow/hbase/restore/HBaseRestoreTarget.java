@@ -13,7 +13,6 @@ import dev.tallow.hbase.NameLimits;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.SchemaConverter;
-import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.plugin.source.StoreFileLinks;
 import dev.tallow.remote.image.TenantImage;
@@ -27,7 +26,6 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HConstants;
@@ -212,7 +210,6 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       List<? extends TenantImage.TableDefinition> tables,
       NamespaceSettings settings)
       throws IOException {
-    String namespace = spec.request().toNamespace();
     try (Admin admin = site.getConnection().getAdmin()) {
       for (int index = 0; index < tables.size(); index++) {
         requireStaging(admin, spec, index);
@@ -220,37 +217,27 @@ public final class HBaseRestoreTarget implements RestoreTarget {
           requireOwnClone(admin, spec, index);
         }
       }
-      NamespaceAdapter adapter = new NamespaceAdapter(site.getConnection());
-      NamespaceSettingsConverter.createNamespace(
-          admin, namespace, adapter.adaptForLoading(settings.properties()));
+      TargetNamespace namespace = new TargetNamespace(admin, spec);
+      namespace.createIfAbsent(settings);
       forEachTable(
           spec,
           (tableAdmin, index) ->
               publishTable(tableAdmin, spec, index, tables.get(index).isEnabled()));
-      CloneMarker.recordPublication(admin, getStagingNamespace(spec));
+      namespace.recordPublication();
       forEachTable(
           spec, (tableAdmin, index) -> getMarker(spec, index).removeFromTarget(tableAdmin));
-      Map<String, String> tableNames =
-          spec.tables().stream()
-              .collect(Collectors.toMap(RestoreSpec.Table::source, RestoreSpec.Table::target));
-      List<String> warnings =
-          new ArrayList<>(
-              NamespaceSettingsConverter.applyQuotasAndGrants(
-                  admin,
-                  settings,
-                  new NamespaceSettingsConverter.Target(
-                      namespace, tableNames, spec.createsNamespace())));
-      if (spec.createsNamespace()) {
-        NamespaceSettingsConverter.setProperties(
-            admin,
-            namespace,
-            adapter.adaptForServing(admin.getNamespaceDescriptor(namespace).getConfiguration()));
-        warnings.addAll(NamespaceAdapter.listWarnings(admin.getNamespaceDescriptor(namespace)));
-      }
+      List<String> warnings = new ArrayList<>(namespace.applySettings(settings));
       for (int index = 0; index < tables.size(); index++) {
         warnings.addAll(TableAdapter.listWarnings(admin.getDescriptor(getTargetName(spec, index))));
       }
       return warnings;
+    }
+  }
+
+  @Override
+  public boolean hasCreatedNamespace(RestoreSpec spec) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return new TargetNamespace(admin, spec).isCreatedByJob();
     }
   }
 

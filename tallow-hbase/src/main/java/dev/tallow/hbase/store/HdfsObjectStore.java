@@ -176,7 +176,10 @@ final class HdfsObjectStore extends StagedObjectStore {
 
   @Override
   public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
-    FSDataInputStream cached = maxLength == 0 ? null : openFiles.getIfPresent(name);
+    if (maxLength == 0) {
+      openFiles.invalidate(name);
+    }
+    FSDataInputStream cached = openFiles.getIfPresent(name);
     if (cached != null) {
       try {
         return readRange(cached, offset, maxLength);

@@ -7,6 +7,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,10 +60,17 @@ public record CatalogState(
     return backups.stream().filter(backup -> ids.contains(backup.id())).toList();
   }
 
-  /** Lists the stored anchors and table fulls of the chains that have a quarantined backup. */
+  /**
+   * Lists the stored anchors and table fulls of the chains that have a quarantined backup, or a
+   * suspect one, which damage does not fail.
+   */
   List<Backup> listQuarantinedFulls() {
     Set<String> anchors =
-        listQuarantinedBackups().stream().map(Backup::anchor).collect(Collectors.toSet());
+        Stream.concat(
+                listQuarantinedBackups().stream(),
+                backups.stream().filter(backup -> backup.state() == Backup.State.SUSPECT))
+            .map(Backup::anchor)
+            .collect(Collectors.toSet());
     return backups.stream()
         .filter(backup -> anchors.contains(backup.anchor()) && backup.findStored().isPresent())
         .filter(backup -> backup.full() != null && !backup.full().collected())

@@ -69,8 +69,7 @@ final class Damage {
     Quarantine quarantine = update.getState().getQuarantine();
     List<Segment> remaining = new ArrayList<>(quarantine.segments());
     for (Segment segment : segments) {
-      // A gap that has expired since leaves its segment in the quarantine, and needs no repair.
-      if (!update.getState().listSegments(segment.from(), segment.to()).isEmpty()
+      if (isRepairable(update.getState(), segment)
           && remaining.removeIf(other -> other.from() == segment.from())) {
         segment.parts().forEach(part -> update.requireObject(part.name()));
         update.replaceLog(
@@ -96,7 +95,12 @@ final class Damage {
     update.setQuarantine(new Quarantine(remaining, update.failUnrestorableBackups()));
   }
 
-  /** Lists the damaged fulls that quarantined backups may need. */
+  /** A gap that has expired leaves its {@code segment} in the quarantine, and needs no repair. */
+  static boolean isRepairable(CatalogState state, Segment segment) {
+    return !state.listSegments(segment.from(), segment.to()).isEmpty();
+  }
+
+  /** Lists the damaged fulls that quarantined or suspect backups may need. */
   static List<Backup> listRepairableFulls(CatalogState state) {
     return state.listQuarantinedFulls().stream()
         .filter(backup -> backup.full() != null && backup.full().damaged())

@@ -38,9 +38,11 @@ final class VerificationPass {
   private final Storage storage;
   private final Depth depth;
   private final @Nullable DamageRecorder recorder;
+  private final @Nullable PinLease pin;
   private final List<String> problems = new ArrayList<>();
   private final Set<Long> intactRunIds = new HashSet<>();
   private final Set<String> damagedPaths = new TreeSet<>();
+  private @Nullable String reopenedPath;
   private long objectCount;
   private long byteCount;
 
@@ -51,6 +53,16 @@ final class VerificationPass {
 
   /** {@code recorder} is null for a pass over the quarantine, whose damage is already recorded. */
   VerificationPass(TenantRepository catalog, Depth depth, @Nullable DamageRecorder recorder) {
+    this(catalog, depth, recorder, null);
+  }
+
+  /** Creates a pass that renews {@code pin} as it reads. */
+  VerificationPass(
+      TenantRepository catalog,
+      Depth depth,
+      @Nullable DamageRecorder recorder,
+      @Nullable PinLease pin) {
+    this.pin = pin;
     this.catalog = catalog;
     this.storage = catalog.getStorage();
     this.depth = depth;
@@ -81,6 +93,9 @@ final class VerificationPass {
     }
     List<Segment> segments = new ArrayList<>();
     for (Segment segment : state.getQuarantine().segments()) {
+      if (!Damage.isRepairable(state, segment)) {
+        continue;
+      }
       int problemCount = problems.size();
       checkSegments(List.of(segment));
       if (problems.size() == problemCount) {
@@ -179,6 +194,9 @@ final class VerificationPass {
     if (intactRunIds.contains(runId) || (recorder != null && damagedPaths.contains(path))) {
       return;
     }
+    if (pin != null) {
+      pin.maybeRenew();
+    }
     objectCount++;
     byteCount += run.size();
     int permitCount = (int) Math.min(MAX_BUFFERED_BYTES, Math.max(0, run.size()));
@@ -189,7 +207,7 @@ final class VerificationPass {
           run,
           extent == null
               ? storage.objects().read(path)
-              : storage.objects().read(path, offset, Math.toIntExact(run.size())));
+              : readRange(path, offset, Math.toIntExact(run.size())));
       if (intactRunIds.size() < MAX_REMEMBERED_RUN_COUNT) {
         intactRunIds.add(runId);
       }
@@ -199,6 +217,15 @@ final class VerificationPass {
     } finally {
       BUFFERED_BYTES.release(permitCount);
     }
+  }
+
+  /** A cached stream returns the content of an object that was deleted or replaced since. */
+  private byte[] readRange(String path, long offset, int length) throws IOException {
+    if (!path.equals(reopenedPath)) {
+      storage.objects().readUpTo(path, 0, 0);
+      reopenedPath = path;
+    }
+    return storage.objects().read(path, offset, length);
   }
 
   private void checkContent(String path, ObjectRef run, byte[] content) throws IOException {

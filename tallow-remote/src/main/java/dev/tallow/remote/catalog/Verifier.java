@@ -5,6 +5,7 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -21,6 +22,7 @@ public final class Verifier {
   private static final Duration PIN_LEASE = Duration.ofHours(24);
 
   private final Repository repository;
+  private final InstantSource clock;
 
   /** How much of each object is checked. */
   public enum Depth {
@@ -47,21 +49,26 @@ public final class Verifier {
       List<Window> windows) {}
 
   public Verifier(Repository repository) {
+    this(repository, InstantSource.system());
+  }
+
+  Verifier(Repository repository, InstantSource clock) {
     this.repository = repository;
+    this.clock = clock;
   }
 
   public Report verify(TenantId tenant, Depth depth) throws IOException {
     TenantRepository catalog = repository.open(tenant);
-    VerificationPass pass = new VerificationPass(catalog, depth, catalog::reportDamage);
-    VerificationPass quarantinePass = new VerificationPass(catalog, depth, null);
-    String pinId = PIN_PREFIX + UUID.randomUUID();
-    CatalogState pinned = catalog.pin(pinId, PIN_LEASE);
-    try {
+    PinLease pin = new PinLease(catalog, PIN_PREFIX + UUID.randomUUID(), PIN_LEASE, clock);
+    VerificationPass pass = new VerificationPass(catalog, depth, catalog::reportDamage, pin);
+    VerificationPass quarantinePass = new VerificationPass(catalog, depth, null, pin);
+    CatalogState pinned = pin.acquire();
+    try (pin) {
       Set<String> repairedIds = quarantinePass.repairQuarantine(pinned);
       if (!pinned.getQuarantine().equals(Quarantine.EMPTY)) {
-        pinned = catalog.pin(pinId, PIN_LEASE);
+        pinned = pin.acquire();
       }
-      for (Chains.Chain chain : Chains.listChains(pinned)) {
+      for (Chains.Chain chain : Chains.listChains(Suspects.includeSuspectCuts(pinned))) {
         if (!repairedIds.contains(chain.anchor().id())) {
           pass.checkFull(chain.anchor());
         }
@@ -70,8 +77,6 @@ public final class Verifier {
         }
       }
       pass.checkSegments(pinned.log());
-    } finally {
-      catalog.unpin(pinId);
     }
     CatalogState state = catalog.refresh();
     if (pass.getProblems().isEmpty()

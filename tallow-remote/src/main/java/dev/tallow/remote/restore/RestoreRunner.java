@@ -297,7 +297,61 @@ public final class RestoreRunner {
     return new RestoreJob.Seal();
   }
 
+  /** The namespace may have been given to another tenant since the job was submitted. */
+  private void requireOwnNamespace(RestoreSpec spec, RestoreTarget target) throws IOException {
+    RestoreRequest request = spec.request().withCut(spec.tenant(), spec.cut());
+    try {
+      new Restores(context).requireOwnNamespace(request);
+      // The repository lacks a new tenant until an agent has shipped its log.
+      if (spec.createsNamespace()
+          && request.site() == RestoreRequest.Site.SOURCE
+          && !request.allowOtherTenant()
+          && target.checkTarget(request.toNamespace(), List.of(), 0)) {
+        throw new RefusedException(
+            "namespace %s was created while the job ran, and its users could read the tables of %s; choose another namespace, or pass --allow-other-tenant"
+                .formatted(request.toNamespace(), spec.tenant()));
+      }
+    } catch (RefusedException e) {
+      if (!target.hasCreatedNamespace(spec) && !hasConcurrentCreator(spec)) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Whether another job of the tenant, such as for another table, has published in the namespace
+   * while this one ran.
+   */
+  private boolean hasConcurrentCreator(RestoreSpec spec) throws IOException {
+    for (RestoreSpec other :
+        store
+            .getDirectory()
+            .listRecentSpecs(
+                candidate ->
+                    candidate.tenant().equals(spec.tenant())
+                        && !candidate.id().equals(spec.id())
+                        && candidate.createsNamespace()
+                        && !candidate.request().allowOtherTenant()
+                        && candidate.request().site() == spec.request().site()
+                        && candidate
+                            .request()
+                            .toNamespace()
+                            .equals(spec.request().toNamespace()))) {
+      // A job creates the namespace before it completes, and deletes its staging namespace after.
+      boolean isCreator = context.getTarget(other.request()).hasCreatedNamespace(other);
+      RestoreJob.Finish finish = store.readJob(other.id()).finish();
+      if (isCreator
+          || (finish != null
+              && finish.state() == RestoreStatus.State.COMPLETE
+              && finish.time() >= spec.started())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private RestoreJob.Change publish(OpenRestore restore) throws IOException {
+    requireOwnNamespace(restore.getSpec(), restore.getTarget());
     List<String> warnings =
         restore
             .getTarget()

@@ -6,8 +6,7 @@ import java.util.List;
 /**
  * The part of a restore job that is fixed when it is submitted.
  *
- * @param createsNamespace whether the target namespace was absent, and so gets the tenant's
- *     settings
+ * @param createsNamespace whether the target namespace was absent
  */
 public record RestoreSpec(
     String id,

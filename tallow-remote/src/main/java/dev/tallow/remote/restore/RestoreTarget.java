@@ -47,6 +47,9 @@ public interface RestoreTarget {
       NamespaceSettings settings)
       throws IOException;
 
+  /** Whether an earlier call of {@link #publish} for {@code spec} has created the namespace. */
+  boolean hasCreatedNamespace(RestoreSpec spec) throws IOException;
+
   /** Removes the staging tables and their files. */
   void deleteStaging(RestoreSpec spec) throws IOException;
 }

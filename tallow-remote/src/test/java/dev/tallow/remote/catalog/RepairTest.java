@@ -6,12 +6,16 @@ import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -175,5 +179,66 @@ class RepairTest {
                 Eraser.checkErasable(
                     fixture.repository, TENANT, restoring, settings, fixture.time.get()))
         .hasMessageContaining("a restore or drill");
+  }
+
+  @Test
+  void damageOfASuspectFullIsReportedUntilItIsRepaired() throws IOException {
+    buildChain();
+    String id = fixture.catalog.startFull(Backup.Reason.SCHEDULED, false).id();
+    fixture.catalog.reportMismatch(id, "table orders");
+    fixture.storeFull(id, fixture.appendRow(), fixture.appendRow());
+    assertThat(listStates()).containsOnly(Backup.State.SUSPECT);
+    String path = getManifestPath(full);
+    byte[] content = removeObject(path);
+
+    assertThat(verifyTenant().problems()).singleElement().asString().contains(path);
+    collectAfterOneDay(Map.of());
+    assertThat(verifyTenant().quarantined()).singleElement().asString().contains(path);
+    fixture.storage.objects().create(path, content);
+
+    assertThat(verifyTenant().quarantined()).isEmpty();
+    CatalogState state = Suspects.includeSuspectCuts(fixture.catalog.refresh());
+    assertThat(fixture.readLog(Chains.planBackup(TENANT, state, second.id()))).hasSize(3);
+  }
+
+  @Test
+  void damageOfExpiredLogIsNotReported() throws IOException {
+    buildChain();
+    removeObject(getPartPath(second));
+    verifyTenant();
+    fixture.completeFull();
+
+    collectAfterOneDay(Map.of("policy.retention", "1h", "policy.keep-yearly", "2"));
+
+    assertThat(verifyTenant().quarantined()).isEmpty();
+  }
+
+  @Test
+  void verificationOfSeveralDaysKeepsItsObjectsFromTheCollector() throws IOException {
+    buildChain();
+    fixture.completeFull();
+    ObjectStore files = new FileObjectStore(directory);
+    ObjectStore slowStore =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("read")
+                  && arguments[0].toString().contains(TENANT + "/log/")) {
+                fixture.time.addAndGet(Duration.ofHours(20).toMillis());
+                fixture.collect(Map.of("policy.retention", "1h"));
+              }
+              try {
+                return method.invoke(files, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+
+    Verifier.Report report =
+        new Verifier(new Repository(Storages.open(slowStore), fixture.clock), fixture.clock)
+            .verify(TENANT, Verifier.Depth.CHECKSUM);
+
+    assertThat(listStates()).containsOnly(Backup.State.EXPIRED);
+    assertThat(report.problems()).isEmpty();
   }
 }

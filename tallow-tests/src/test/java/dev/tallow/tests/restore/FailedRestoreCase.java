@@ -37,6 +37,7 @@ import org.apache.commons.io.FileUtils;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -55,6 +56,7 @@ final class FailedRestoreCase {
   private final String namespace;
   private final Restores restores;
   private final RestoreRunner runner;
+  private final Storage storage;
   private final String id;
   private int loadCount;
   private boolean failing = true;
@@ -63,7 +65,7 @@ final class FailedRestoreCase {
   FailedRestoreCase(HBaseSite site, Path directory, String namespace) throws IOException {
     this.site = site;
     this.namespace = namespace;
-    Storage storage = Storages.open(new FileObjectStore(directory));
+    storage = Storages.open(new FileObjectStore(directory));
     ChainBuilder chain = new ChainBuilder(storage, "acme");
     for (String table : TABLES) {
       chain.addTable(
@@ -130,6 +132,22 @@ final class FailedRestoreCase {
                 site.getConnection(), TableName.valueOf(namespace, "b"), new Scan()))
         .containsExactly("r/f:q/1=b");
     assertThat(restores.getJob(id).warnings()).singleElement().asString().contains("stays");
+  }
+
+  /** Another tenant gets the target namespace while the job loads. */
+  void checkNamespaceOfAnotherTenant() throws IOException {
+    failing = false;
+    runSteps();
+    new ChainBuilder(storage, namespace).storeFull(NamespaceSettings.DEFAULT);
+    try (Admin admin = site.getConnection().getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create(namespace).build());
+
+      runSteps();
+
+      assertThat(admin.listTableNamesByNamespace(namespace)).isEmpty();
+    }
+    assertThat(restores.getJob(id).error()).contains("--allow-other-tenant");
+    assertThat(hasStagingNamespace()).isFalse();
   }
 
   void checkDeletedWorkDirectory() throws IOException {

@@ -7,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
@@ -14,10 +15,12 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.remote.restore.RestoreSpec;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
@@ -28,6 +31,10 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.ipc.HBaseRpcController;
 import org.apache.hadoop.hbase.ipc.RpcControllerFactory;
+import org.apache.hadoop.hbase.quotas.QuotaFilter;
+import org.apache.hadoop.hbase.quotas.QuotaSettings;
+import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
+import org.apache.hadoop.hbase.quotas.ThrottleType;
 
 /** Cases of {@link PublishingIT} in which a client acts on the target table of a restore. */
 public final class PublishingCase {
@@ -128,6 +135,29 @@ public final class PublishingCase {
             Map.of())) {
       checkRefusal(new HBaseRestoreTarget(intercepted, MoreExecutors.newDirectExecutorService()));
     }
+  }
+
+  /** The namespace was absent when the job was submitted. */
+  void checkNamespaceOfAClient() throws IOException {
+    loadAndSeal();
+    byte[] quotas = createNamespaceThrottle();
+
+    List<String> warnings =
+        target.publish(spec, tables, new NamespaceSettings(Map.of(), quotas, Cell.EMPTY));
+    target.deleteStaging(spec);
+
+    assertThat(admin.getQuota(new QuotaFilter().setNamespaceFilter(spec.id()))).isEmpty();
+    assertThat(warnings).singleElement().asString().contains("keeps its own");
+    assertThat(scanCells()).hasSize(2);
+  }
+
+  private byte[] createNamespaceThrottle() throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    QuotaSettings.buildSetQuotaRequestProto(
+            QuotaSettingsFactory.throttleNamespace(
+                spec.id(), ThrottleType.REQUEST_NUMBER, 1000, TimeUnit.SECONDS))
+        .writeDelimitedTo(output);
+    return output.toByteArray();
   }
 
   private void checkRefusal(HBaseRestoreTarget publisher) throws IOException {

@@ -10,6 +10,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreStatus;
@@ -36,7 +37,12 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class PublishingIT {
   @RegisterExtension
   static final ClusterFixture FIXTURE =
-      new ClusterFixture(new ClusterSpec().withoutPlugin().withAgents(0).withServers(0));
+      new ClusterFixture(
+          new ClusterSpec()
+              .withoutPlugin()
+              .withAgents(0)
+              .withServers(0)
+              .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true"));
 
   private RestoreClient client;
   private Admin admin;
@@ -91,6 +97,17 @@ class PublishingIT {
 
     assertThat(snapshots.takeSnapshot("default", "sales２", snapshots.newSnapshotName()))
         .isPresent();
+  }
+
+  @Test
+  void publishingKeepsTheSettingsOfANamespaceThatAClientHasCreated() throws IOException {
+    new PublishingCase(client.getSite(), admin, "client_created").checkNamespaceOfAClient();
+  }
+
+  @Test
+  void publishingRefusesANamespaceThatAnotherTenantHasTaken(@TempDir Path directory)
+      throws IOException {
+    new FailedRestoreCase(client.getSite(), directory, "taken").checkNamespaceOfAnotherTenant();
   }
 
   @Test

@@ -163,7 +163,11 @@ class ExpiryIT {
 
     FIXTURE.getCluster().setLinkUp(true);
     checkBackup(cli.runIncremental(TENANT));
-    assertThat(FIXTURE.runCommand("verify", TENANT).exitCode()).isZero();
+    CommandResult repeated = FIXTURE.runCommand("verify", TENANT);
+    assertThat(repeated.exitCode()).as("%s", repeated).isEqualTo(1);
+    assertThat(repeated.stderr().lines().filter(line -> line.startsWith("tallow:")))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("earlier damage remains"));
   }
 
   @Test
@@ -171,9 +175,12 @@ class ExpiryIT {
   void keptFullRestoresWithoutTheLogAfterIt() throws Exception {
     FIXTURE.getCluster().updateSetting("policy.keep-yearly", "2");
     String kept = runFull();
-    for (BackupStatus backup : listComplete()) {
-      if (!backup.id().equals(kept)) {
+    for (BackupStatus backup : cli.listBackups(TENANT)) {
+      if (backup.isComplete() && !backup.id().equals(kept)) {
         FIXTURE.runJson("backup", "expire", backup.id());
+      } else if (backup.state().equals("failed")) {
+        // The year would keep a full that the previous test damaged. An aborted full is refused.
+        FIXTURE.runCommand("backup", "expire", backup.id());
       }
     }
     cli.runIncremental(TENANT);
@@ -189,7 +196,7 @@ class ExpiryIT {
             TallowCli.parseTime(
                 FIXTURE.runJson("status", TENANT).at("/tenants/0"), "restorable_from"))
         .isGreaterThan(between.cut());
-    assertThat(FIXTURE.runCommand("verify", TENANT, "--deep").exitCode()).isZero();
+    FIXTURE.runJson("verify", TENANT, "--deep");
   }
 
   @Test

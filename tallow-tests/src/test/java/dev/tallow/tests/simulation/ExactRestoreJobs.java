@@ -111,6 +111,11 @@ final class ExactRestoreJobs extends Invariant {
     }
 
     @Override
+    public boolean hasCreatedNamespace(RestoreSpec spec) {
+      return publishedNamespaces.contains(spec.request().toNamespace());
+    }
+
+    @Override
     public void deleteStaging(RestoreSpec spec) throws IOException {
       process.injectFault();
       stagedCellsByJob.remove(spec.id());

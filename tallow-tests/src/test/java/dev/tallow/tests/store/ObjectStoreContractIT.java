@@ -9,16 +9,29 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.crypto.EncryptedObjectStore;
 import dev.tallow.common.crypto.KeyRing;
 import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.FullManifest.Chunk;
+import dev.tallow.common.model.FullManifest.TableBaseline;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.objectstore.S3ObjectStore;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.store.ObjectStores;
+import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.Verifier;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -73,7 +86,10 @@ class ObjectStoreContractIT {
   }
 
   private static ObjectStore openStore(StoreType type) throws IOException {
-    String name = UUID.randomUUID().toString();
+    return openStore(type, UUID.randomUUID().toString());
+  }
+
+  private static ObjectStore openStore(StoreType type, String name) throws IOException {
     if (type == StoreType.S3) {
       assumeTrue(
           S3Server.isInstalled() || System.getenv("CI") != null, "SeaweedFS is not installed");
@@ -142,6 +158,37 @@ class ObjectStoreContractIT {
     store.replaceDurably("pack", new byte[] {1, 2, 3});
 
     assertThat(store.read("pack", 1, 1)).containsExactly(2);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void verificationDetectsTheDeletionOfAPackThatWasJustRead(StoreType type) throws IOException {
+    String name = UUID.randomUUID().toString();
+    Storage storage = Storages.open(openStore(type, name));
+    TenantId tenant = new TenantId("acme", 1);
+    Repository repository = new Repository(storage, InstantSource.system());
+    TenantCatalog catalog = repository.open(tenant);
+    String id = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    String pack = catalog.getFullDirectory(id) + "/pack";
+    storage.objects().create(pack, new byte[] {1, 2, 3});
+    ObjectRef run = new ObjectRef("pack", 1, Checksums.compute(new byte[] {2}), 1);
+    var extent = new FullManifest.Extent(null, 1, 1, KeyRange.ALL, 3);
+    Chunk chunk = new Chunk(KeyRange.ALL, List.of(run), null, extent);
+    TableSchema schema = new TableSchema("t", Cell.EMPTY, List.of());
+    var table = new TableBaseline(schema, true, 1, 2, List.of(), List.of(), List.of(chunk));
+    FullManifest manifest = new FullManifest(1, 2, NamespaceSettings.DEFAULT, List.of(table));
+    storage
+        .objects()
+        .create(catalog.getFullDirectory(id) + "/manifest", storage.documents().encode(manifest));
+    catalog.appendSegments(List.of(new Segment(0, 2, List.of(), List.of(), null)), 0);
+    catalog.storeFull(id, new Backup.Stored("manifest", 1, 2), 1, 1);
+    Verifier verifier = new Verifier(repository);
+    assertThat(verifier.verify(tenant, Verifier.Depth.CHECKSUM).problems()).isEmpty();
+
+    openStore(type, name).delete(pack);
+
+    assertThat(verifier.verify(tenant, Verifier.Depth.CHECKSUM).problems())
+        .containsExactly("object " + pack + " is missing");
   }
 
   @ParameterizedTest
