@@ -133,6 +133,11 @@ final class KeysCommand {
       }
       Path copy = Path.of(getKeyFile() + ".retired-" + System.currentTimeMillis());
       boolean hasOldKeys = keys.getKeyCount() > 1;
+      if (hasOldKeys && !repository.keys().hasAnyKey()) {
+        throw new RefusedException(
+            "repository %s has no keys to wrap; check that it is the right one and is mounted, or start a server first"
+                .formatted(getSettings().get(SiteSettings.REPOSITORY)));
+      }
       if (hasOldKeys && !dryRun.isSet) {
         for (String server : forgottenServers) {
           repository.keyHolders().deleteServer(server);

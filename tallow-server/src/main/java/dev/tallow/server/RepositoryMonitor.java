@@ -1,6 +1,6 @@
 package dev.tallow.server;
 
-import dev.tallow.common.work.Task;
+import dev.tallow.common.store.WriteProbe;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import java.io.IOException;
@@ -12,9 +12,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Hands this server's work to the others while it cannot read the repository. It leaves the group,
- * and refuses agents and health checks only while the group has another member, so an outage of the
- * repository itself is not reported as one of the link.
+ * Hands this server's work to the others while it cannot read the repository, or is alone in
+ * failing to write it. It leaves the group, and refuses agents and health checks only while the
+ * group has another member, so an outage of the repository itself is not reported as one of the
+ * link.
  */
 final class RepositoryMonitor {
   /** Counts checks and not time, so that a pause of this process is no outage. */
@@ -22,7 +23,8 @@ final class RepositoryMonitor {
 
   private static final Logger LOG = LoggerFactory.getLogger(RepositoryMonitor.class);
   private static final Duration INTERVAL = Duration.ofSeconds(1);
-  private static final String CAUSE = "this server cannot read the repository";
+  private static final Duration WRITE_INTERVAL = Duration.ofSeconds(5);
+  private static final String CAUSE = "this server cannot read or write the repository";
 
   private final ZooKeeperOwnership membership;
   private final Consumer<@Nullable String> refusalListener;
@@ -34,12 +36,13 @@ final class RepositoryMonitor {
   }
 
   /** The check is a job of its own, because {@code probe} may block instead of failing. */
-  void startProbing(TaskRunner tasks, Task probe) {
+  void startProbing(TaskRunner tasks, WriteProbe probe) {
+    tasks.repeat("repository-write-probe", () -> WRITE_INTERVAL, probe::writeObject);
     tasks.repeat(
         "repository-probe",
         () -> INTERVAL,
         () -> {
-          probe.run();
+          probe.checkAccess();
           missedCheckCount.set(0);
         });
     tasks.repeat("repository-monitor", () -> INTERVAL, this::checkProbes);

@@ -10,6 +10,7 @@ import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.store.WriteProbe;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseHoldMarkers;
 import dev.tallow.hbase.HBaseSite;
@@ -23,6 +24,7 @@ import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.link.ServerLink;
 import dev.tallow.rpc.membership.MemberGroup;
+import dev.tallow.rpc.membership.RepositoryMount;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.server.api.ServerApi;
 import dev.tallow.server.chain.ChainService;
@@ -35,6 +37,7 @@ import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.revert.RevertService;
 import dev.tallow.server.standby.StandbyService;
 import java.io.IOException;
+import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -57,13 +60,14 @@ public final class Server {
     Settings settings = file.get();
     InstantSource clock = InstantSource.system();
     HBaseSite site = daemon.register(HBaseSite.load(settings, SiteSettings.REMOTE_HBASE_CONFIG));
-    RepositoryStore store = RepositoryStore.open(settings, site.getConfiguration());
+    URI uri = settings.get(SiteSettings.REPOSITORY);
     MemberGroup group =
         MemberGroup.ofServers(
-            site.getZooKeeperQuorum(),
-            site.getZooKeeperConfig(),
-            site.getZooKeeperNode(),
-            settings.get(SiteSettings.REPOSITORY));
+            site.getZooKeeperQuorum(), site.getZooKeeperConfig(), site.getZooKeeperNode(), uri);
+    if ("file".equalsIgnoreCase(uri.getScheme()) && uri.getPath() != null) {
+      RepositoryMount.requireMounted(group, Path.of(uri.getPath()));
+    }
+    RepositoryStore store = RepositoryStore.open(settings, site.getConfiguration());
     ZooKeeperOwnership membership = daemon.register(new ZooKeeperOwnership(group, settings));
 
     TaskRunner tasks = daemon.startTasks(file);
@@ -110,6 +114,6 @@ public final class Server {
               link.getListener().setRefusal(cause);
               api.setHealthFailure(cause);
             })
-        .startProbing(tasks, () -> plainStorage.objects().list(BalancedOwnership.DIRECTORY));
+        .startProbing(tasks, new WriteProbe(plainStorage.objects(), membership));
   }
 }

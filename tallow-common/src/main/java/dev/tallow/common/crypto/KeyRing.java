@@ -217,6 +217,11 @@ public final class KeyRing {
     return keys;
   }
 
+  /** Whether the repository has a key, which it has once a server has run. */
+  public boolean hasAnyKey() throws IOException {
+    return !listScopes().isEmpty();
+  }
+
   /** Lists the scopes whose key the master keys cannot unwrap. */
   public List<String> listUnreadableScopes() throws IOException {
     return IoFutures.mapAll(

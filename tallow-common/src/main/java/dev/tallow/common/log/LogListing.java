@@ -23,9 +23,12 @@ import org.jspecify.annotations.Nullable;
  */
 record LogListing(
     NavigableMap<Long, ObjectStore.Entry> commits,
-    NavigableMap<Long, ObjectStore.Entry> checkpoints) {
+    NavigableMap<Long, ObjectStore.Entry> checkpoints,
+    NavigableMap<Long, ObjectStore.Entry> copies) {
   static final String COMMIT = "commit";
   static final String CHECKPOINT = "checkpoint";
+  static final String COPY = "copy";
+  private static final Pattern COPY_NAME = Pattern.compile("(\\d{16})\\.copy");
   private static final Pattern NAME = Pattern.compile("(\\d{16})\\.(commit|checkpoint)");
 
   /** What a commit costs a reader besides its bytes. */
@@ -36,13 +39,19 @@ record LogListing(
   /** Keeps a listing within one page, which HDFS and S3 return atomically. */
   private static final int MAX_COMMIT_COUNT = 256;
 
+  static LogListing createEmpty() {
+    return new LogListing(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+  }
+
   static LogListing read(ObjectStore store, String directory) throws IOException {
-    LogListing listing = new LogListing(new TreeMap<>(), new TreeMap<>());
+    LogListing listing = createEmpty();
     for (ObjectStore.Entry entry : store.list(directory)) {
       Matcher matcher = NAME.matcher(entry.name());
       if (matcher.matches()) {
         (matcher.group(2).equals(COMMIT) ? listing.commits : listing.checkpoints)
             .put(Long.parseLong(matcher.group(1)), entry);
+      } else if (matcher.usePattern(COPY_NAME).matches()) {
+        listing.copies.put(Long.parseLong(matcher.group(1)), entry);
       }
     }
     return listing;
@@ -81,7 +90,7 @@ record LogListing(
 
   /** Returns this listing without its newest checkpoint. */
   LogListing withoutFloor() {
-    return new LogListing(commits, new TreeMap<>(checkpoints.headMap(getFloor())));
+    return new LogListing(commits, new TreeMap<>(checkpoints.headMap(getFloor())), copies);
   }
 
   /**

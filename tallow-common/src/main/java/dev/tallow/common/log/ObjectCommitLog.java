@@ -53,6 +53,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private final StateMachine<S, C> machine;
   private final InstantSource clock;
   private final LogTrimmer trimmer;
+  private final CommitCopies<S, C> copies;
   private final LogHistory<S, C> history;
   private final StrayDetector<S, C> strays;
   private final Set<ObjectStore.Entry> strayCheckpoints = new HashSet<>();
@@ -100,6 +101,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     this.strays = new StrayDetector<>(files, machine, clock);
     this.clock = clock;
     this.trimmer = new LogTrimmer(store, directory, clock);
+    this.copies = new CommitCopies<>(store, files, directory);
     this.history = new LogHistory<>(createInitialCheckpoint(), this::applyCommit);
   }
 
@@ -136,7 +138,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         PauseDetector pauseDetector = new PauseDetector(clock);
         created = store.create(name, content);
         if (created) {
-          if (confirmCommit(new Replay<>(head, List.of(decoded), next), pauseDetector)) {
+          if (confirmCommit(new Replay<>(head, List.of(decoded), next), content, pauseDetector)) {
             return next.toVersioned();
           }
           strays.addUnconfirmed(version);
@@ -148,6 +150,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         throw new UnknownOutcomeException(name, e);
       }
       if (head.recentIds().contains(id)) {
+        if (machine.isNewestCommitCopied() && head.version() == version) {
+          copies.storeCopy(version, content, LogListing.createEmpty());
+        }
         return next.toVersioned();
       }
       if (created && !head.listsSuccessorsOf(commit.parentId())) {
@@ -157,7 +162,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   }
 
   /** Whether a listing shows that the commit just created follows the cached head. */
-  private boolean confirmCommit(Replay<S, C> replay, PauseDetector pauseDetector)
+  private boolean confirmCommit(Replay<S, C> replay, byte[] content, PauseDetector pauseDetector)
       throws IOException {
     long version = replay.head().version();
     LogListing listing = readListing();
@@ -172,12 +177,21 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       return false;
     }
     updateCache(replay, listing);
+    if (machine.isNewestCommitCopied()) {
+      copies.storeCopy(version, content, listing);
+    }
     maybeWriteCheckpoint(replay.head(), listing);
     return true;
   }
 
   private Checkpoint<S> readHead() throws IOException {
     LogListing listing = readListing();
+    Checkpoint<S> head = readHead(listing);
+    return copies.restoreSuccessor(head, listing) ? readHead(readListing()) : head;
+  }
+
+  private Checkpoint<S> readHead(LogListing firstListing) throws IOException {
+    LogListing listing = firstListing;
     boolean useCache = true;
     while (true) {
       Checkpoint<S> start = useCache ? findUsableCache(listing) : null;

@@ -12,7 +12,7 @@ public final class StrayObjects {
    */
   public static boolean hasOnlyStrays(ObjectStore store, String directory) throws IOException {
     LogListing listing = LogListing.read(store, directory);
-    return listing.getHeadVersion() > 0 && lacksHistory(listing);
+    return (listing.getHeadVersion() > 0 || !listing.copies().isEmpty()) && lacksHistory(listing);
   }
 
   /** A history has a first commit, consecutive commits, or a checkpoint and a commit. */

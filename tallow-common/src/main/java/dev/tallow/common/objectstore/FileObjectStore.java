@@ -24,15 +24,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Objects as files on a POSIX file system. Any number of processes may share the root. */
+/**
+ * Objects as files on a POSIX file system. Any number of processes may share the root. While the
+ * file system that held the root at the start is not mounted, every request fails.
+ */
 public final class FileObjectStore extends StagedObjectStore {
   /** Stands for a byte that the locale cannot decode. */
   private static final int REPLACEMENT_CHARACTER = 0xFFFD;
 
   private final Path root;
+  private final MountPoint mountPoint;
 
   public FileObjectStore(Path root) {
     this.root = root.toAbsolutePath();
+    this.mountPoint = MountPoint.findContaining(root);
   }
 
   @Override
@@ -85,7 +90,8 @@ public final class FileObjectStore extends StagedObjectStore {
   }
 
   /** Durably creates the directory that holds {@code path}, and returns it. */
-  private static Path createParent(Path path) throws IOException {
+  private Path createParent(Path path) throws IOException {
+    mountPoint.requireMounted();
     Path parent = Objects.requireNonNull(path.getParent());
     if (!Files.isDirectory(parent)) {
       Path grandparent = createParent(parent);
@@ -126,7 +132,8 @@ public final class FileObjectStore extends StagedObjectStore {
     }
   }
 
-  private FileNotFoundException newNotFound(String name) {
+  private FileNotFoundException newNotFound(String name) throws IOException {
+    mountPoint.requireMounted();
     return new FileNotFoundException("object " + name + " does not exist in " + root);
   }
 
@@ -149,6 +156,7 @@ public final class FileObjectStore extends StagedObjectStore {
         entries.add(new Entry(name, false, 0, System.currentTimeMillis()));
       }
     }
+    mountPoint.requireMounted();
     return entries;
   }
 
@@ -165,6 +173,7 @@ public final class FileObjectStore extends StagedObjectStore {
   @Override
   public void delete(String name) throws IOException {
     deleteRecursively(resolve(name));
+    mountPoint.requireMounted();
   }
 
   private static void deleteRecursively(Path path) throws IOException {

@@ -67,6 +67,11 @@ public interface CommitLog<S, C> {
       return Long.MAX_VALUE;
     }
 
+    /** Whether the log keeps a copy of its newest commit, whose loss is otherwise undetectable. */
+    default boolean isNewestCommitCopied() {
+      return false;
+    }
+
     /**
      * Whether the store has an object that was written before {@code state} referred to it, which
      * proves that the store was not emptied since.

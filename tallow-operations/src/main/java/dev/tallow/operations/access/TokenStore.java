@@ -136,6 +136,11 @@ public final class TokenStore {
     }
 
     @Override
+    public boolean isNewestCommitCopied() {
+      return true;
+    }
+
+    @Override
     public State apply(State state, Token token) {
       Map<String, Token> tokens = new TreeMap<>(state.tokens());
       tokens.put(token.actor().name(), token);

@@ -44,6 +44,11 @@ record StoredCatalogMachine(TenantId tenant, ReferenceChecker references, Instan
   }
 
   @Override
+  public boolean isNewestCommitCopied() {
+    return true;
+  }
+
+  @Override
   public boolean hasStoredObject(CatalogState state) throws IOException {
     List<String> manifests =
         state.backups().stream()

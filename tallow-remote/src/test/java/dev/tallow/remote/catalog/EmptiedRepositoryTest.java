@@ -60,7 +60,13 @@ class EmptiedRepositoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0000000000000040.commit", "0000000000000040.checkpoint"})
+  @ValueSource(
+      strings = {
+        "0000000000000040.commit",
+        "0000000000000040.checkpoint",
+        "0000000000000001.copy",
+        "0000000000000040.copy"
+      })
   void logContinuesAfterALaterObjectThatWasInFlight(String fileName) throws IOException {
     String name = "tenants/" + TENANT + "/catalog/" + fileName;
     new EncryptedObjectStore(files, new KeyRing(files, () -> masterKeys))

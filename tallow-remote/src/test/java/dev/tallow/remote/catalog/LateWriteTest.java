@@ -134,7 +134,13 @@ class LateWriteTest {
   void collectorReportsAPartThatItDeletedFromTheOlderCopy() throws IOException {
     long version = condemnLastPart();
 
-    collect(interceptPartCalls("delete", () -> deleteCommit(version)));
+    collect(
+        interceptPartCalls(
+            "delete",
+            () -> {
+              deleteCommit(version);
+              deleteObject("catalog/%016d.copy".formatted(version));
+            }));
 
     assertThat(Chains.listWindows(openCatalog().refresh()))
         .containsExactly(new Window(fullCut, fullCut));

@@ -16,6 +16,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A catalog loses objects of its commit log while the backups are intact. */
 class LostCommitTest {
@@ -26,7 +28,8 @@ class LostCommitTest {
   void completeFulls(@TempDir Path directory) throws IOException {
     fixture = new RepositoryFixture(directory);
     fulls = List.of(fixture.completeFull(), fixture.completeFull());
-    while (fixture.list("catalog").size() != 3) {
+    while (fixture.list("catalog").stream().filter(entry -> !entry.name().endsWith(".copy")).count()
+        != 3) {
       fixture.catalog.pin("pin", Duration.ofMinutes(1));
     }
   }
@@ -79,6 +82,47 @@ class LostCommitTest {
     deleteCommit(fixture.catalog.getVersion());
 
     assertThat(openCatalog().refresh().controls().hold()).isNotNull();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completeBackupSurvivesTheLossOfTheNewestCommit(boolean isRestarted) throws IOException {
+    Backup incremental;
+    do {
+      fixture.appendRow();
+      incremental = fixture.catalog.commitIncremental();
+    } while (hasCheckpoint(fixture.catalog.getVersion()));
+
+    deleteCommit(fixture.catalog.getVersion());
+    TenantRepository catalog = isRestarted ? openCatalog() : fixture.repository.open(TENANT);
+
+    assertThat(catalog.pin("next", Duration.ofMinutes(1)).backups()).contains(incremental);
+    assertThat(openCatalog().refresh().backups()).contains(incremental);
+    assertThat(fixture.list("catalog"))
+        .filteredOn(entry -> entry.name().endsWith(".copy"))
+        .hasSize(1);
+  }
+
+  @Test
+  void copyOfACommitWithAnotherParentIsIgnored() throws IOException {
+    fixture.catalog.pin("parent", Duration.ofMinutes(1));
+    fixture.catalog.pin("stray", Duration.ofMinutes(1));
+    long version = fixture.catalog.getVersion();
+    String name = "catalog/%016d.copy".formatted(version);
+    byte[] content = fixture.storage.objects().read(fixture.catalog.getDirectory() + "/" + name);
+    deleteObject(name);
+    deleteCommit(version);
+    deleteCommit(version - 1);
+    openCatalog().pin("other", Duration.ofMinutes(1));
+
+    fixture.storage.objects().create(fixture.catalog.getDirectory() + "/" + name, content);
+
+    assertThat(openCatalog().refresh().garbage().pins()).containsOnlyKeys("pin", "other");
+  }
+
+  private boolean hasCheckpoint(long version) throws IOException {
+    String name = "%016d.checkpoint".formatted(version);
+    return fixture.list("catalog").stream().anyMatch(entry -> entry.name().equals(name));
   }
 
   @Test

@@ -19,7 +19,7 @@ import org.apache.zookeeper.client.ZKClientConfig;
  */
 public record MemberGroup(String quorum, ZKClientConfig clientConfig, String name, String scope) {
   private static final Pattern MEMBER =
-      Pattern.compile("(?<name>.*)#[0-9a-f-]+\\.s(?<scope>\\w+)\\.v" + DocumentFormat.VERSION);
+      Pattern.compile("(?<name>.*)#[0-9a-f-]+\\.s(?<scope>\\w+)\\.v\\d+");
 
   /** The agents of the HBase cluster whose {@code zookeeper.znode.parent} is {@code hbaseNode}. */
   public static MemberGroup ofAgents(String quorum, ZKClientConfig clientConfig, String hbaseNode) {
@@ -57,6 +57,11 @@ public record MemberGroup(String quorum, ZKClientConfig clientConfig, String nam
   }
 
   SortedSet<String> parseNames(List<String> nodeNames) {
+    return parseNamesOfAllVersions(
+        nodeNames.stream().filter(name -> name.endsWith(".v" + DocumentFormat.VERSION)).toList());
+  }
+
+  SortedSet<String> parseNamesOfAllVersions(List<String> nodeNames) {
     SortedSet<String> names = new TreeSet<>();
     for (String nodeName : nodeNames) {
       Matcher member = MEMBER.matcher(nodeName);

@@ -102,20 +102,20 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
     }
   }
 
-  private static CuratorFrameworkFactory.Builder newClientBuilder(
-      MemberGroup group, int retryCount) {
+  static CuratorFrameworkFactory.Builder newClientBuilder(MemberGroup group, int retryCount) {
     return CuratorFrameworkFactory.builder()
         .connectString(group.quorum())
         .zkClientConfig(group.clientConfig())
         .retryPolicy(new RetryNTimes(retryCount, RETRY_DELAY_MILLIS));
   }
 
-  /** Lists a group's live members without joining it. */
+  /** Lists a group's live processes, of any format version, without joining it. */
   public static List<String> listMembers(MemberGroup group)
       throws IOException, InterruptedException {
     try (CuratorFramework reader = newClientBuilder(group, 0).build()) {
       reader.start();
-      return List.copyOf(group.parseNames(reader.getChildren().forPath(group.getPath())));
+      return List.copyOf(
+          group.parseNamesOfAllVersions(reader.getChildren().forPath(group.getPath())));
     } catch (KeeperException.NoNodeException e) {
       return List.of();
     } catch (InterruptedException e) {

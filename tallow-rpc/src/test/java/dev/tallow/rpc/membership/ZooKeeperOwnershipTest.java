@@ -1,6 +1,7 @@
 package dev.tallow.rpc.membership;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
@@ -12,6 +13,8 @@ import java.io.File;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +108,7 @@ class ZooKeeperOwnershipTest {
     joinGroup(group, "other");
 
     waitForMembers(member, "new", "other");
+    assertThat(ZooKeeperOwnership.listMembers(group)).containsExactly("new", "old", "other");
   }
 
   @Test
@@ -134,6 +138,25 @@ class ZooKeeperOwnershipTest {
 
     leaving.setJoined(true);
     waitForMembers(other, "a", "b");
+  }
+
+  /** A symbolic link to another file system stands for a mount, which needs privileges. */
+  @Test
+  void serverStartsNoEmptyRepositoryWhileItsMountIsMissing(@TempDir Path directory)
+      throws Exception {
+    Path mountPoint = Files.createSymbolicLink(directory.resolve("mount"), Path.of("/dev/shm"));
+    Path root = mountPoint.resolve("absent-repository");
+    MemberGroup group = getServers(root.toUri().toString());
+    RepositoryMount.requireMounted(group, root);
+    RepositoryMount.requireMounted(group, root);
+
+    Files.delete(mountPoint);
+    Files.createDirectory(mountPoint);
+
+    assertThatThrownBy(() -> RepositoryMount.requireMounted(group, root))
+        .hasMessageContaining("not mounted at " + mountPoint);
+    Files.createDirectories(root.resolve("keys"));
+    RepositoryMount.requireMounted(group, root);
   }
 
   private Notifications joinNotifications(String name) throws InterruptedException {
