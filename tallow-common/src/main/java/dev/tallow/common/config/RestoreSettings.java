@@ -14,6 +14,11 @@ public final class RestoreSettings {
   public static final Setting<Duration> RETRY_TIMEOUT =
       Setting.ofDuration(
           "restore.retry-timeout", "5m", "time for which a failing step of a restore is repeated");
+  public static final Setting<Integer> TENANT_LIMIT =
+      Setting.ofCount(
+          "restore.tenant-limit",
+          20,
+          "running restores and restored copies that a tenant's tokens may have");
 
   private RestoreSettings() {}
 }

@@ -25,8 +25,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * One site's record of changes. A request is recorded before it is executed, and again with its
  * outcome, so a crash can hide an outcome but never a change. Tallow deletes no record.
+ *
+ * @param overflow keeps the entries of requests about restores while {@code storage} refuses them
  */
-public record AuditLog(Storage storage) {
+public record AuditLog(Storage storage, @Nullable ObjectStore overflow) {
+  private static final String OVERFLOW_DIRECTORY = "audit";
+  private static final String OVERFLOW_REQUEST_PREFIX = "POST /v1/restores";
+
   private static final String DIRECTORY = "access/audit";
   private static final String OUTCOME_SUFFIX = ".outcome";
   private static final int MAX_LISTED_CHARS = 32 << 20;
@@ -51,18 +56,49 @@ public record AuditLog(Storage storage) {
       String body,
       @Nullable Integer statusCode) {}
 
+  public AuditLog(Storage storage) {
+    this(storage, null);
+  }
+
   /** Durably records {@code entry}, and returns the name for {@link #recordOutcome}. */
   public String recordRequest(Entry entry) throws IOException {
     String period =
         DIRECTORY_FORMAT.format(
             Instant.ofEpochMilli(entry.time() - entry.time() % DIRECTORY_SPAN_MILLIS));
     String name = "%s/%s/%013d-%s".formatted(DIRECTORY, period, entry.time(), UUID.randomUUID());
-    storage.objects().create(name, storage.documents().encode(entry));
-    return name;
+    byte[] content = storage.documents().encode(entry);
+    try {
+      storage.objects().create(name, content);
+      return name;
+    } catch (IOException e) {
+      if (overflow == null || !entry.request().startsWith(OVERFLOW_REQUEST_PREFIX)) {
+        throw e;
+      }
+      String overflowName = OVERFLOW_DIRECTORY + "/" + name.replace('/', '+');
+      overflow.create(overflowName, content);
+      return overflowName;
+    }
   }
 
   public void recordOutcome(String name, int statusCode) throws IOException {
-    storage.objects().create(name + OUTCOME_SUFFIX, storage.documents().encode(statusCode));
+    ObjectStore store =
+        overflow != null && name.startsWith(OVERFLOW_DIRECTORY) ? overflow : storage.objects();
+    store.create(name + OUTCOME_SUFFIX, storage.documents().encode(statusCode));
+  }
+
+  /**
+   * Moves the entries in {@code overflow} to {@code storage}, where {@link #listEntries} finds
+   * them.
+   */
+  public void moveOverflowEntries() throws IOException {
+    if (overflow == null) {
+      return;
+    }
+    for (ObjectStore.Entry object : overflow.list(OVERFLOW_DIRECTORY)) {
+      String overflowName = OVERFLOW_DIRECTORY + "/" + object.name();
+      storage.objects().create(object.name().replace('+', '/'), overflow.read(overflowName));
+      overflow.deleteObject(overflowName);
+    }
   }
 
   /** Lists the newest {@code limit} entries at or before {@code until}, oldest first. */

@@ -107,8 +107,8 @@ public interface AlertSource {
   }
 
   /**
-   * The remote site reports silence, stalls, late standbys, and the losses that the source has not
-   * reported already.
+   * The remote site reports silence, stalls, late standbys, and the losses that the source may not
+   * have recorded.
    */
   record Remote(SiteReader<RemoteReport> reader, Supplier<Settings> settings)
       implements AlertSource {
@@ -158,6 +158,7 @@ public interface AlertSource {
                               Event.Type.DRILL_FAILED,
                               Event.Type.STANDBY_DATA_LOSS,
                               Event.Type.CORRUPTION,
+                              Event.Type.CAPTURE_LOSS,
                               Event.Type.REPOSITORY_LOSS)
                           .contains(event.type())
                       || (event.type() == Event.Type.CAP_BREACH

@@ -97,7 +97,7 @@ public record ComplianceReport(
       misses.addAll(missed);
       observedMillis += sumMillis(clipSpans(track.observed(), from, to));
       targetMillis = track.targetMillis();
-      long bound = missed.isEmpty() ? targetMillis : Long.MAX_VALUE;
+      long bound = missed.isEmpty() ? track.getCompliantAgeBound() : Long.MAX_VALUE;
       worstAgeMillis = Math.max(worstAgeMillis, Math.min(bound, track.worstAgeMillis()));
     }
 

@@ -3,7 +3,9 @@ package dev.tallow.operations.monitor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The tenants' recovery points from {@code from} to {@code to}, folded from samples. Between two
@@ -21,10 +23,26 @@ public record HistoryPeriod(
   /** The half-open range {@code [from, to)}. */
   public record Span(long from, long to) {}
 
-  /** When a tenant was protected, and when it was outside its target. */
+  /**
+   * When a tenant was protected, and when it was outside its target.
+   *
+   * @param targetMillis the last target
+   * @param maxTargetMillis the greatest target; absent before format 4
+   */
   public record Track(
-      List<Span> observed, List<Span> misses, long worstAgeMillis, long targetMillis) {
-    private static final Track EMPTY = new Track(List.of(), List.of(), 0, 0);
+      List<Span> observed,
+      List<Span> misses,
+      long worstAgeMillis,
+      long targetMillis,
+      @Nullable Long maxTargetMillis) {
+    private static final Track EMPTY = new Track(List.of(), List.of(), 0, 0, null);
+
+    /** Returns an upper bound of the age at the times outside {@code misses}. */
+    long getCompliantAgeBound() {
+      return misses.isEmpty()
+          ? worstAgeMillis
+          : Objects.requireNonNullElse(maxTargetMillis, targetMillis);
+    }
 
     private Track extend(Point point, long from, long to) {
       long deadline = point.recoveryPoint() + point.targetMillis();
@@ -32,7 +50,9 @@ public record HistoryPeriod(
           append(observed, from, to),
           append(misses, Math.max(from, deadline), to),
           Math.max(worstAgeMillis, to - point.recoveryPoint()),
-          point.targetMillis());
+          point.targetMillis(),
+          Math.max(
+              Objects.requireNonNullElse(maxTargetMillis, targetMillis), point.targetMillis()));
     }
 
     private static List<Span> append(List<Span> spans, long from, long to) {

@@ -1,12 +1,14 @@
 package dev.tallow.operations.access;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,5 +45,28 @@ class AuditLogTest {
         "POST /v1/hold",
         "",
         null);
+  }
+
+  @Test
+  void restoreIsAuditedWhileTheStorageRefusesWrites(@TempDir Path root) throws IOException {
+    Path blocker = Files.createFile(root.resolve("repository"));
+    ObjectStore overflow = new FileObjectStore(root.resolve("overflow"));
+    AuditLog audit = new AuditLog(Storages.open(new FileObjectStore(blocker)), overflow);
+    Actor actor = new Actor("alice", Actor.Role.OPERATOR, null);
+
+    audit.recordOutcome(
+        audit.recordRequest(new AuditLog.Entry(1, actor, "", "POST /v1/restores", "{}", null)),
+        200);
+    assertThatThrownBy(
+            () ->
+                audit.recordRequest(new AuditLog.Entry(2, actor, "", "POST /v1/tokens", "", null)))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(audit::moveOverflowEntries).isInstanceOf(IOException.class);
+    Files.delete(blocker);
+    audit.moveOverflowEntries();
+
+    assertThat(audit.listEntries(2, 10))
+        .containsExactly(new AuditLog.Entry(1, actor, "", "POST /v1/restores", "{}", 200));
+    assertThat(overflow.list("audit")).isEmpty();
   }
 }

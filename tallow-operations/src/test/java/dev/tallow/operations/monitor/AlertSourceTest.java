@@ -72,4 +72,13 @@ class AlertSourceTest {
                 .readConditions())
         .isNotEmpty();
   }
+
+  @Test
+  void remoteSiteAlertsOnALossOfCaptureThatOnlyItRecorded() throws Exception {
+    FakeRemoteSite site = new FakeRemoteSite();
+    site.events.add(Event.of(1, Event.Type.CAPTURE_LOSS, "acme", "the backfill is missing"));
+
+    assertThat(new AlertSource.Remote(site, () -> new Settings(Map.of())).listLosses())
+        .isEqualTo(site.events);
+  }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -125,6 +126,25 @@ class ComplianceReportTest {
     recorder.runOnce();
 
     assertThat(store.listPeriods()).isEqualTo(periods);
+  }
+
+  @Test
+  void loweredTargetDoesNotReduceAnEarlierAge() throws Exception {
+    AtomicReference<String> target = new AtomicReference<>("1h");
+    HistoryRecorder recorder =
+        new HistoryRecorder(
+            store,
+            site,
+            () -> new Settings(Map.of("monitoring.interval", "1m", "policy.target", target.get())),
+            () -> Instant.ofEpochMilli(now));
+    recordCurrentSamples(recorder, 1);
+    now += 29 * MINUTE;
+    recordCurrentSamples(recorder, 1);
+    target.set("5m");
+    recordCurrentSamples(recorder, 3);
+
+    assertThat(computeTenant(START, now).misses()).isEmpty();
+    assertThat(computeTenant(START, now).worstAgeSeconds()).isEqualTo(30 * 60);
   }
 
   private HistoryRecorder newRecorder() {

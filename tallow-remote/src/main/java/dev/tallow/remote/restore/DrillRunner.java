@@ -20,6 +20,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.resolve.CellTtl;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.ChainScheduler;
 import dev.tallow.remote.catalog.Chains;
@@ -51,6 +52,8 @@ public record DrillRunner(
     NamespaceDropper dropper,
     Supplier<Settings> settings,
     InstantSource clock) {
+  static final String NAMESPACE_PREFIX = "tallow_drill_";
+
   private static final String PIN_ID = "drill";
   private static final int MAX_NAME_BYTES = 100;
   private static final int DIGEST_PREFIX_LENGTH = 16;
@@ -88,6 +91,9 @@ public record DrillRunner(
       SnapshotReader.deleteSnapshots(snapshots, namespace);
       dropper.dropNamespace(namespace);
       catalog.unpin(PIN_ID);
+      if (drill.restoreId() != null) {
+        restores.getStore().deletePlan(drill.restoreId());
+      }
       commitStep(
           catalog,
           drill,
@@ -109,8 +115,9 @@ public record DrillRunner(
   /** A long tenant name is replaced by its hash, because the namespace must fit in a file name. */
   private static String formatNamespace(String tenant, long started) {
     byte[] name = tenant.getBytes(StandardCharsets.UTF_8);
-    return "tallow_drill_%s_%d"
+    return "%s%s_%d"
         .formatted(
+            NAMESPACE_PREFIX,
             name.length <= MAX_NAME_BYTES ? tenant : Hashing.murmur3_128().hashBytes(name),
             started);
   }
@@ -164,8 +171,20 @@ public record DrillRunner(
           "restore %s did not complete: %s"
               .formatted(job.id(), Objects.requireNonNullElse(job.error(), "it was cancelled")));
     }
-    RestorePlan plan =
-        Chains.planRestore(catalog.getTenant(), catalog.pin(PIN_ID, Restores.PIN_LEASE), job.cut());
+    CatalogState state = catalog.pin(PIN_ID, Restores.PIN_LEASE);
+    RestorePlan plan;
+    try {
+      plan = Chains.planRestore(catalog.getTenant(), state, job.cut());
+    } catch (RefusedException e) {
+      // The pin keeps the objects of a chain that has expired since the submission.
+      plan = restores.getStore().readPlan(job.id());
+      if (state
+          .findBackup(plan.anchor().id())
+          .filter(full -> full.state() != Backup.State.EXPIRED)
+          .isPresent()) {
+        throw e;
+      }
+    }
     try (TenantImage image = TenantImages.open(storage, catalog, plan)) {
       for (TenantImage.TableImage table : image.getTables()) {
         Optional<String> difference = findDifference(table, job);

@@ -17,6 +17,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,14 +32,29 @@ public final class JobDirectory<S> {
   private static final Pattern ID_FORMAT = Pattern.compile("r[0-9a-f]{1,32}");
   private static final int MAX_LISTED_JOBS = 200;
 
+  /** Follows the 17 digits of {@link #createId} in the id of a job in the overflow storage. */
+  private static final String OVERFLOW_SUFFIX = "f";
+
+  private static final Pattern OVERFLOW_ID = Pattern.compile("r[0-9a-f]{17}" + OVERFLOW_SUFFIX);
+
   private final Storage storage;
+  private final @Nullable Storage overflow;
   private final String root;
   private final Class<S> specType;
 
   /** Lets a listing skip the jobs that its filter rejects without reading them again. */
   private final Map<String, S> specsById = new ConcurrentHashMap<>();
 
+  /** Until this is set, listings do not depend on the overflow storage. */
+  private volatile boolean isOverflowUsed;
+
   public JobDirectory(Storage storage, String root, Class<S> specType) {
+    this(storage, null, root, specType);
+  }
+
+  /** {@code overflow} holds the jobs that were submitted while {@code storage} refused writes. */
+  JobDirectory(Storage storage, @Nullable Storage overflow, String root, Class<S> specType) {
+    this.overflow = overflow;
     this.storage = storage;
     this.root = root;
     this.specType = specType;
@@ -49,19 +65,43 @@ public final class JobDirectory<S> {
     return "r%011x%06x".formatted(time, ThreadLocalRandom.current().nextInt(1 << 24));
   }
 
+  /** Returns the id under which the job {@code id} can be stored in the overflow storage. */
+  Optional<String> findOverflowId(String id) {
+    return Optional.of(id + OVERFLOW_SUFFIX).filter(this::isOverflowId);
+  }
+
+  boolean isOverflowId(String id) {
+    return overflow != null && OVERFLOW_ID.matcher(id).matches();
+  }
+
+  Storage selectStorage(String id) {
+    if (overflow == null || !isOverflowId(id)) {
+      return storage;
+    }
+    isOverflowUsed = true;
+    return overflow;
+  }
+
+  /** Makes the listings include the jobs that other servers have put in the overflow storage. */
+  public void detectOverflowJobs() throws IOException {
+    if (overflow != null && !isOverflowUsed && !overflow.objects().list(root + "/jobs").isEmpty()) {
+      isOverflowUsed = true;
+    }
+  }
+
   /** Calls {@code listener}, which must not block, when a job may have changed. */
   public void subscribe(Runnable listener) {
     storage.notifications().subscribe(root + "/", topic -> listener.run());
   }
 
   public void activateJob(String id, S spec) throws IOException {
-    storage.objects().create(getActivePath(id), storage.documents().encode(spec));
+    selectStorage(id).objects().create(getActivePath(id), storage.documents().encode(spec));
     storage.notifications().publish(root + "/active");
   }
 
   public void retireJob(String id, S spec) throws IOException {
     createDocument(id, "spec", spec);
-    storage.objects().delete(getActivePath(id));
+    selectStorage(id).objects().delete(getActivePath(id));
     storage.notifications().publish(root + "/active");
   }
 
@@ -83,6 +123,10 @@ public final class JobDirectory<S> {
    * first. Omits damaged ones.
    */
   public List<S> listRecentSpecs(Predicate<S> filter) throws IOException {
+    return listRecentSpecs(filter, MAX_LISTED_JOBS);
+  }
+
+  List<S> listRecentSpecs(Predicate<S> filter, int maxCount) throws IOException {
     Set<String> activeIds = Set.copyOf(listActive());
     NavigableSet<String> ids = new TreeSet<>(activeIds);
     ids.addAll(listStored());
@@ -90,7 +134,7 @@ public final class JobDirectory<S> {
     List<S> specs = new ArrayList<>();
     for (String id : ids.descendingSet()) {
       S cached = specsById.get(id);
-      if ((specs.size() >= MAX_LISTED_JOBS && !activeIds.contains(id))
+      if ((specs.size() >= maxCount && !activeIds.contains(id))
           || (cached != null && !filter.test(cached))) {
         continue;
       }
@@ -109,12 +153,12 @@ public final class JobDirectory<S> {
     if (!ID_FORMAT.matcher(id).matches()) {
       return Optional.empty();
     }
-    Optional<S> active = readSpec(getActivePath(id));
-    return active.isPresent() ? active : readSpec(getPath(id, "spec"));
+    Optional<S> active = readSpec(id, getActivePath(id));
+    return active.isPresent() ? active : readSpec(id, getPath(id, "spec"));
   }
 
   void createDocument(String id, String name, Object document) throws IOException {
-    storage.objects().create(getPath(id, name), storage.documents().encode(document));
+    selectStorage(id).objects().create(getPath(id, name), storage.documents().encode(document));
   }
 
   String getPath(String id, String name) {
@@ -125,18 +169,24 @@ public final class JobDirectory<S> {
     return root + "/active/" + id;
   }
 
-  private Optional<S> readSpec(String path) throws IOException {
+  private Optional<S> readSpec(String id, String path) throws IOException {
     try {
-      return Optional.of(storage.readDocument(path, specType));
+      return Optional.of(selectStorage(id).readDocument(path, specType));
     } catch (FileNotFoundException e) {
       return Optional.empty();
     }
   }
 
   private List<String> listIds(String directory) throws IOException {
-    return storage.objects().list(root + "/" + directory).stream()
+    List<ObjectStore.Entry> entries =
+        new ArrayList<>(storage.objects().list(root + "/" + directory));
+    if (overflow != null && isOverflowUsed) {
+      entries.addAll(overflow.objects().list(root + "/" + directory));
+    }
+    return entries.stream()
         .map(ObjectStore.Entry::name)
         .filter(ID_FORMAT.asMatchPredicate())
+        .sorted()
         .toList();
   }
 }

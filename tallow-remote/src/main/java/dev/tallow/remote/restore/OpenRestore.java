@@ -1,5 +1,6 @@
 package dev.tallow.remote.restore;
 
+import dev.tallow.common.store.UnknownOutcomeException;
 import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.image.TenantImage;
@@ -21,6 +22,7 @@ final class OpenRestore implements Closeable {
   private @Nullable TenantImage image;
   private @Nullable RestoreLayout layout;
   private final PinLease lease;
+  private final boolean isInOverflow;
 
   OpenRestore(RestoreContext context, RestoreSpec spec, Executor readExecutor) {
     this.readExecutor = readExecutor;
@@ -28,7 +30,10 @@ final class OpenRestore implements Closeable {
     this.spec = spec;
     this.catalog = context.catalog().open(spec.tenant());
     this.lease = new PinLease(catalog, spec.id(), Restores.PIN_LEASE, context.clock());
-    lease.adopt(spec.started());
+    this.isInOverflow = context.store().getDirectory().isOverflowId(spec.id());
+    if (!isInOverflow) {
+      lease.adopt(spec.started());
+    }
   }
 
   RestoreSpec getSpec() {
@@ -43,8 +48,15 @@ final class OpenRestore implements Closeable {
     return catalog;
   }
 
+  /** A job in the overflow storage needs no pin while the collector cannot commit either. */
   void maybeRenewPin() throws IOException {
-    lease.maybeRenew();
+    try {
+      lease.maybeRenew();
+    } catch (UnknownOutcomeException e) {
+      if (!isInOverflow) {
+        throw e;
+      }
+    }
   }
 
   synchronized TenantImage getImage() throws IOException {

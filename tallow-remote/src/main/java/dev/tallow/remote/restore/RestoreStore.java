@@ -12,11 +12,11 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** The restore jobs in the repository, each with its plan, its layout and its commit log. */
 public final class RestoreStore {
 
-  private final Storage storage;
   private final JobDirectory<RestoreSpec> directory;
   private final Cache<String, JobLog> logs = CacheBuilder.newBuilder().maximumSize(256).build();
 
@@ -25,8 +25,12 @@ public final class RestoreStore {
       GroupCommitter<RestoreJob, RestoreJob.Change> committer) {}
 
   public RestoreStore(Storage storage) {
-    this.storage = storage;
-    this.directory = new JobDirectory<>(storage, "restores", RestoreSpec.class);
+    this(storage, null);
+  }
+
+  /** {@code overflow} takes new jobs while {@code storage} refuses writes. */
+  public RestoreStore(Storage storage, @Nullable Storage overflow) {
+    this.directory = new JobDirectory<>(storage, overflow, "restores", RestoreSpec.class);
   }
 
   public JobDirectory<RestoreSpec> getDirectory() {
@@ -81,11 +85,17 @@ public final class RestoreStore {
     return openLog(id).committer().commit(job -> job.accepts(change) ? List.of(change) : List.of());
   }
 
-  /** Keeps only what the job's status needs. */
+  /** Keeps only what the job's status needs, and the plan of a drill, which deletes it. */
   void retire(RestoreSpec spec) throws IOException {
-    storage.objects().delete(directory.getPath(spec.id(), "plan"));
-    storage.objects().delete(directory.getPath(spec.id(), "layout"));
+    if (!spec.request().toNamespace().startsWith(DrillRunner.NAMESPACE_PREFIX)) {
+      deletePlan(spec.id());
+    }
+    directory.selectStorage(spec.id()).objects().delete(directory.getPath(spec.id(), "layout"));
     directory.retireJob(spec.id(), spec);
+  }
+
+  void deletePlan(String id) throws IOException {
+    directory.selectStorage(id).objects().delete(directory.getPath(id, "plan"));
   }
 
   private CommitLog<RestoreJob, RestoreJob.Change> getLog(String id) {
@@ -97,14 +107,18 @@ public final class RestoreStore {
         .computeIfAbsent(
             id,
             key -> {
-              var log = storage.logs().open(directory.getPath(id, "log"), RestoreJob.MACHINE);
+              var log =
+                  directory
+                      .selectStorage(id)
+                      .logs()
+                      .open(directory.getPath(id, "log"), RestoreJob.MACHINE);
               return new JobLog(log, new GroupCommitter<>(log, RestoreJob.MACHINE));
             });
   }
 
   private <T> T readDocument(String id, String name, Class<T> type) throws IOException {
     try {
-      return storage.readDocument(directory.getPath(id, name), type);
+      return directory.selectStorage(id).readDocument(directory.getPath(id, name), type);
     } catch (FileNotFoundException e) {
       throw new CorruptObjectException(directory.getPath(id, name), "it is missing");
     }

@@ -4,6 +4,7 @@ import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.UnknownOutcomeException;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
@@ -51,11 +52,26 @@ public final class Restores {
   public RestoreStatus submit(RestoreRequest request, String id) throws IOException {
     TenantCatalog catalog = context.catalog().open(selectTenant(request));
     long started = context.clock().millis();
-    CatalogState state = catalog.pin(id, PIN_LEASE);
-    RestorePlan plan;
     RestoreSpec spec;
     try {
-      plan =
+      spec = planJob(catalog, catalog.pin(id, PIN_LEASE), request, id, started);
+    } catch (UnknownOutcomeException e) {
+      // The repository refuses commits, as when it is full.
+      String overflowId = context.store().getDirectory().findOverflowId(id).orElseThrow(() -> e);
+      spec = planJob(catalog, catalog.refresh(), request, overflowId, started);
+    }
+    // If this fails, the job may still appear, so it keeps its pin.
+    context.store().activate(spec);
+    return RestoreJob.MACHINE.getInitialState().toStatus(spec, started);
+  }
+
+  /** Stores the job's plan, or else removes its pin. */
+  private RestoreSpec planJob(
+      TenantCatalog catalog, CatalogState state, RestoreRequest request, String id, long started)
+      throws IOException {
+    RestoreSpec spec;
+    try {
+      RestorePlan plan =
           planRestore(
               catalog.getTenant(),
               request.allowSuspect() ? Suspects.includeSuspectCuts(state) : state,
@@ -69,9 +85,11 @@ public final class Restores {
       catalog.unpin(id);
       throw e;
     }
-    // If this fails, the job may still appear, so it keeps its pin.
-    context.store().activate(spec);
-    return RestoreJob.MACHINE.getInitialState().toStatus(spec, started);
+    return spec;
+  }
+
+  RestoreStore getStore() {
+    return context.store();
   }
 
   public RestoreStatus getJob(String id) throws IOException {
@@ -206,7 +224,7 @@ public final class Restores {
 
   public List<DestructiveOperation> listDestructiveOperations(String tenant) throws IOException {
     return DestructiveOperation.listOperations(
-        context.catalog().open(requireTenant(tenant)).refresh());
+        context.storage(), context.catalog().open(requireTenant(tenant)));
   }
 
   private RestoreStatus getStatus(RestoreSpec spec) throws IOException {

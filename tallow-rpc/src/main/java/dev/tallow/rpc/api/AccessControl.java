@@ -38,7 +38,7 @@ public final class AccessControl {
   private final InstantSource clock;
   private final CachedValue<String> ownToken;
   private final TokenStore tokens;
-  private final AuditLog audit;
+  private AuditLog audit;
   private final Cache<String, AtomicInteger> denialCounts =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofHours(1)).build();
 
@@ -85,6 +85,12 @@ public final class AccessControl {
     return new AccessRoutes(tokens, audit, isRemoteSite ? "remote" : "source", clock).listRoutes();
   }
 
+  /** Replaces the audit log, before the API server starts. */
+  public AccessControl withAuditLog(AuditLog auditLog) {
+    audit = auditLog;
+    return this;
+  }
+
   /** The installation's token needs no storage, so an operator can look while storage fails. */
   Credential authenticate(@Nullable String header) throws IOException {
     if (header == null || !header.regionMatches(true, 0, SCHEME, 0, SCHEME.length())) {
@@ -108,7 +114,9 @@ public final class AccessControl {
   /** Refuses a route that the credential does not permit, and confines a tenant to itself. */
   static void authorize(Credential credential, Route route, Map<String, String> parameters) {
     Actor actor = credential.actor();
-    if (credential.readOnly() && (route.isChange() || route.access() == Route.Access.OPERATOR)) {
+    if (credential.readOnly()
+        && route.access() != Route.Access.SOURCE_OPERATOR
+        && (route.isChange() || route.access() == Route.Access.OPERATOR)) {
       throw new AccessDeniedException(
           "the source site's token can only read the status and backups of the remote site; set api.token-file to an operator token");
     }

@@ -32,6 +32,8 @@ public record Route(
      */
     TENANT,
     VIEWER,
+    /** Operators, also with the source form of their token. */
+    SOURCE_OPERATOR,
     OPERATOR
   }
 

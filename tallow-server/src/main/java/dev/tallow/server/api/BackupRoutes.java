@@ -56,7 +56,8 @@ record BackupRoutes(
         Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout").withBody(),
         Route.ofPost("/v1/tenants/{tenant}/seal", this::requestSeal),
         Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
-        Route.ofPost("/v1/tenants/{tenant}/seed-key", this::getSeedKey),
+        Route.ofPost("/v1/tenants/{tenant}/seed-key", this::getSeedKey)
+            .withAccess(Route.Access.SOURCE_OPERATOR),
         Route.ofGet("/v1/backups/{id}", this::getBackup).withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/backups/{id}/cancel", this::cancelBackup, "dry_run"),
         Route.ofPost("/v1/backups/{id}/expire", this::expireBackup, "dry_run"));

@@ -10,6 +10,7 @@ import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreStatus;
+import dev.tallow.remote.restore.TenantRestoreLimit;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.RestoreView;
 import dev.tallow.rpc.api.Route;
@@ -58,12 +59,17 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
   }
 
   private RestoreView resumeRestore(ApiRequest request) throws IOException {
-    String id = getJob(request).id();
+    RestoreStatus job = getJob(request);
+    String id = job.id();
     RestoreRequest restore = restores.getRestores().getRequest(id);
     // An operator may have restored another tenant, or to the source, under this tenant's prefix.
     TenantId scope = request.findScope().orElse(null);
     if (scope != null) {
       confineRestore(restore, scope);
+      if (job.state() != RestoreStatus.State.RUNNING
+          && job.state() != RestoreStatus.State.COMPLETE) {
+        return submitForTenant(scope, () -> restores.getRestores().resume(id));
+      }
     }
     return RestoreView.of(restores.getRestores().resume(id));
   }
@@ -87,9 +93,16 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
     TenantId scope = request.findScope().orElse(null);
     if (scope == null) {
       restores.getRestores().requireOwnNamespace(restore);
+      return RestoreView.of(restores.submit(restore));
     }
+    RestoreRequest confined = confineRestore(restore, scope);
+    return submitForTenant(scope, () -> restores.submit(confined));
+  }
+
+  private RestoreView submitForTenant(TenantId tenant, TenantRestoreLimit.Submission submission)
+      throws IOException {
     return RestoreView.of(
-        restores.submit(scope == null ? restore : confineRestore(restore, scope)));
+        restores.getTenantLimit().submitWithinLimit(Actor.getRestorePrefix(tenant), submission));
   }
 
   /** Keeps a tenant's restore to its own data, and to namespaces that no other tenant can have. */

@@ -73,7 +73,8 @@ public final class ServerApi {
         new AlertSource.Remote(reporter, settings),
         () -> new StatusReader(HttpSiteReader.ofSource(settings.get()), reporter, settings.get()),
         routes,
-        AccessControl.ofServer(settings, context.storage(), startTokens(context), context.clock()));
+        AccessControl.ofServer(settings, context.storage(), startTokens(context), context.clock())
+            .withAuditLog(restores.getAuditLog()));
   }
 
   private static TokenStore startTokens(ServerContext context) throws IOException {

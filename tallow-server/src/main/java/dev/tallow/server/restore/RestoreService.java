@@ -2,10 +2,13 @@ package dev.tallow.server.restore;
 
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Job;
+import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
+import dev.tallow.operations.access.AuditLog;
 import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.restore.RestoreContext;
 import dev.tallow.remote.restore.RestoreRequest;
@@ -14,6 +17,7 @@ import dev.tallow.remote.restore.RestoreScheduler;
 import dev.tallow.remote.restore.RestoreStatus;
 import dev.tallow.remote.restore.RestoreStore;
 import dev.tallow.remote.restore.Restores;
+import dev.tallow.remote.restore.TenantRestoreLimit;
 import dev.tallow.server.ServerContext;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,6 +28,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs this server's share of the restore jobs, and answers requests about all of them. */
 public final class RestoreService implements Closeable {
@@ -36,16 +42,24 @@ public final class RestoreService implements Closeable {
   private static final int DDL_THREADS = 32;
   private static final int INDEX_THREADS = 8;
 
+  private static final Logger LOG = LoggerFactory.getLogger(RestoreService.class);
+
   private final Restores restores;
+  private final TenantRestoreLimit tenantLimit;
+  private final AuditLog audit;
   private final Collection<HBaseSite> ownedSites;
 
-  private RestoreService(Restores restores, Collection<HBaseSite> ownedSites) {
+  private RestoreService(RestoreContext context, AuditLog audit, Collection<HBaseSite> ownedSites) {
     this.ownedSites = ownedSites;
-    this.restores = restores;
+    this.restores = new Restores(context);
+    this.tenantLimit = new TenantRestoreLimit(context);
+    this.audit = audit;
   }
 
   /** Starts the service. Only a restore to the source site reads that site's configuration. */
-  public static RestoreService start(ServerContext context, ReturnBudget budget) {
+  public static RestoreService start(ServerContext context, ReturnBudget budget)
+      throws IOException {
+    Storage overflow = OverflowStorage.openIfSupported(context);
     TaskRunner tasks = context.tasks();
     ExecutorService ddl = tasks.newExecutor("restore-ddl", DDL_THREADS);
     ExecutorService sourceDdl = tasks.newExecutor("source-restore-ddl", DDL_THREADS);
@@ -61,7 +75,7 @@ public final class RestoreService implements Closeable {
             context.ownership(),
             context.storage(),
             context.catalog(),
-            new RestoreStore(context.storage()),
+            new RestoreStore(context.storage(), overflow),
             site ->
                 site == RestoreRequest.Site.REMOTE
                     ? remoteTarget
@@ -77,7 +91,36 @@ public final class RestoreService implements Closeable {
             scheduler::wakeOwnedSteps);
     restoreContext.store().getDirectory().subscribe(listing::wake);
     context.stalls().addSource(runner::listStalls);
-    return new RestoreService(new Restores(restoreContext), sites.values());
+    AuditLog audit = new AuditLog(context.storage(), overflow == null ? null : overflow.objects());
+    Job overflowCheck =
+        tasks.repeat(
+            "restore-overflow",
+            () -> Notifications.FALLBACK_INTERVAL,
+            () -> checkOverflow(restoreContext.store(), audit));
+    context.storage().notifications().subscribe("restores/active", topic -> overflowCheck.wake());
+    return new RestoreService(restoreContext, audit, sites.values());
+  }
+
+  /** Other jobs report that the repository is full or that HBase's file system is down. */
+  private static void checkOverflow(RestoreStore store, AuditLog audit) {
+    try {
+      store.getDirectory().detectOverflowJobs();
+      audit.moveOverflowEntries();
+    } catch (IOException e) {
+      LOG.warn("cannot check or empty the overflow storage: {}", e.toString());
+    }
+  }
+
+  /**
+   * Returns the site's audit log, which accepts requests about restores while the repository is
+   * full.
+   */
+  public AuditLog getAuditLog() {
+    return audit;
+  }
+
+  public TenantRestoreLimit getTenantLimit() {
+    return tenantLimit;
   }
 
   public Restores getRestores() {

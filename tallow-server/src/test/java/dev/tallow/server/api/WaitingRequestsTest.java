@@ -1,8 +1,11 @@
 package dev.tallow.server.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.common.config.ApiSettings;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.crypto.SeedKey;
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
@@ -13,6 +16,7 @@ import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.access.Tokens;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.rpc.api.AccessControl;
+import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.ApiServer;
 import dev.tallow.rpc.api.Route;
 import java.io.IOException;
@@ -108,6 +112,37 @@ class WaitingRequestsTest {
             .method(method, HttpRequest.BodyPublishers.ofString(body))
             .build(),
         HttpResponse.BodyHandlers.ofString());
+  }
+
+  @Test
+  void sourceTokenFetchesASeedKeyAndChangesNothingElse() throws Exception {
+    try (TaskRunner tasks = new TaskRunner();
+        ApiServer server = startServer(tasks)) {
+      ApiClient client =
+          new ApiClient(
+              new Settings(
+                  Map.of(
+                      "api.remote",
+                      "http://127.0.0.1:" + server.getPort(),
+                      "api.source-token-file",
+                      directory.resolve("source").toString())),
+              ApiSettings.REMOTE_URLS);
+
+      assertThat(
+              client
+                  .post(
+                      "/v1/tenants/acme/seed-key",
+                      Map.of(),
+                      ApiClient.DEFAULT_TIMEOUT,
+                      SeedKey.class)
+                  .tenant())
+          .isEqualTo(new TenantId("acme", 1));
+      assertThatThrownBy(
+              () ->
+                  client.post(
+                      "/v1/tenants/acme/verify", Map.of(), ApiClient.DEFAULT_TIMEOUT, Map.class))
+          .hasMessageContaining("the source site's token");
+    }
   }
 
   /** Returns a route that releases {@code handlerCalls} after each call of its handler. */

@@ -148,7 +148,8 @@ class RestoreBenchmark {
     }
   }
 
-  private static void startServers(RestoreClient client, TaskRunner tasks, int serverCount) {
+  private static void startServers(RestoreClient client, TaskRunner tasks, int serverCount)
+      throws IOException {
     RestoreContext context = client.getContext();
     List<String> members = IntStream.range(0, serverCount).mapToObj(Integer::toString).toList();
     for (String member : members) {

@@ -8,20 +8,27 @@ import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.restore.RestoreContext;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreRunner;
 import dev.tallow.remote.restore.RestoreScheduler;
+import dev.tallow.remote.restore.RestoreSpec;
 import dev.tallow.remote.restore.RestoreStatus;
 import dev.tallow.remote.restore.RestoreStore;
 import dev.tallow.remote.restore.RestoreTarget;
 import dev.tallow.remote.restore.Restores;
+import dev.tallow.remote.restore.TenantRestoreLimit;
+import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -30,6 +37,8 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -51,9 +60,12 @@ class RestoreFaultTest {
   private Predicate<String> failsAfterWrite = name -> false;
   private RestoreContext context;
   private Restores restores;
+  private ChainBuilder chain;
+  private Storage overflow;
+  private final Set<String> publishedNamespaces = ConcurrentHashMap.newKeySet();
 
   @BeforeEach
-  void storeFull(@TempDir Path directory) throws IOException {
+  void storeFull(@TempDir Path directory, @TempDir Path overflowDirectory) throws IOException {
     ObjectStore files = new FileObjectStore(directory);
     Storage storage =
         Storages.open(
@@ -74,7 +86,7 @@ class RestoreFaultTest {
                     throw e.getCause();
                   }
                 }));
-    ChainBuilder chain = new ChainBuilder(storage, "acme");
+    chain = new ChainBuilder(storage, "acme");
     chain.addTable(
         TableDescriptorBuilder.newBuilder(TableName.valueOf("acme:t"))
             .setColumnFamily(ColumnFamilyDescriptorBuilder.of("f"))
@@ -86,16 +98,20 @@ class RestoreFaultTest {
                 KeyRange.ALL,
                 List.of(ChainBuilder.createPut("r", "f", "q", 1, new byte[1])))));
     chain.storeFull(NamespaceSettings.DEFAULT);
-    context =
-        new RestoreContext(
-            () -> new Settings(Map.of("restore.threads", "1")),
-            InstantSource.system(),
-            FixedOwnership.ofSingleMember("test"),
-            storage,
-            new Repository(storage, InstantSource.system()),
-            new RestoreStore(storage),
-            this::createTarget);
+    overflow = Storages.open(new FileObjectStore(overflowDirectory));
+    context = createContext(storage);
     restores = new Restores(context);
+  }
+
+  private RestoreContext createContext(Storage storage) {
+    return new RestoreContext(
+        () -> new Settings(Map.of("restore.threads", "1", "restore.tenant-limit", "2")),
+        InstantSource.system(),
+        FixedOwnership.ofSingleMember("test"),
+        storage,
+        new Repository(storage, InstantSource.system()),
+        new RestoreStore(storage, overflow),
+        this::createTarget);
   }
 
   @Test
@@ -150,13 +166,97 @@ class RestoreFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a job and its pin are stored in the repository",
-      withExceptions = AssertionError.class)
-  void fullRepositoryAcceptsARestore() {
+  void fullRepositoryAcceptsARestoreThatAnotherServerCompletes() throws IOException {
     failsBeforeWrite = name -> true;
 
-    assertThatCode(() -> submitRestore(RestoreRequest.Site.REMOTE)).doesNotThrowAnyException();
+    String id = submitRestore(RestoreRequest.Site.REMOTE);
+    RestoreContext other = createContext(context.storage());
+    other.store().getDirectory().detectOverflowJobs();
+    runJobs(other);
+
+    assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.COMPLETE);
+    assertThat(restores.listJobs()).extracting(RestoreStatus::id).containsExactly(id);
+    assertThat(restores.listRemoteTargets()).containsExactly("copy");
+    assertThat(other.store().getDirectory().listActive()).isEmpty();
+  }
+
+  @Test
+  void restoreOfAFullRepositoryPinsItsBackupOnceThereIsSpace() throws IOException {
+    failsBeforeWrite = name -> true;
+    String id = submitRestore(RestoreRequest.Site.REMOTE);
+    RestoreRunner runner = new RestoreRunner(context, Runnable::run);
+    runner.advanceJob(id);
+
+    failsBeforeWrite = name -> false;
+    runner.advanceJob(id);
+
+    assertThat(chain.getCatalog().refresh().garbage().pins()).containsOnlyKeys(id);
+    runJobs(context);
+    assertThat(chain.getCatalog().refresh().garbage().pins()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a promotion is committed to the catalog",
+      withExceptions = AssertionError.class)
+  void fullRepositoryAcceptsAPromotion() {
+    failsBeforeWrite = name -> true;
+
+    assertThatCode(() -> StandbyControl.requestPromotion(chain.getCatalog()))
+        .doesNotThrowAnyException();
+  }
+
+  @Test
+  void tenantLimitCountsRunningJobsAndExistingCopies() throws IOException {
+    TenantRestoreLimit limit = new TenantRestoreLimit(context);
+    submitWithinLimit(limit, "acme_1");
+    runJobs(context);
+    submitWithinLimit(limit, "acme_2");
+
+    assertThatThrownBy(() -> submitWithinLimit(limit, "acme_3"))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("restore.tenant-limit=2");
+    submitWithinLimit(limit, "beta_1");
+    publishedNamespaces.remove("acme_1");
+    submitWithinLimit(limit, "acme_3");
+  }
+
+  @Test
+  void droppedFamilyIsListedWithTheCutBeforeIt() throws IOException {
+    alterFamilies("g");
+    long firstTime = chain.getLogEnd();
+    alterFamilies("g", "h");
+    alterFamilies("h");
+
+    assertThat(restores.listDestructiveOperations("acme"))
+        .containsExactly(
+            new DestructiveOperation(firstTime, "drop_family", "t", firstTime - 1),
+            new DestructiveOperation(firstTime + 2, "drop_family", "t", firstTime + 1));
+  }
+
+  private void alterFamilies(String... families) throws IOException {
+    TableDescriptorBuilder table = TableDescriptorBuilder.newBuilder(TableName.valueOf("acme:t"));
+    for (String family : families) {
+      table.setColumnFamily(ColumnFamilyDescriptorBuilder.of(family));
+    }
+    chain.appendOperation(new Operation.AlterTable(SchemaConverter.fromHBase(table.build())));
+  }
+
+  private void submitWithinLimit(TenantRestoreLimit limit, String namespace) throws IOException {
+    limit.submitWithinLimit(
+        namespace.substring(0, 5),
+        () -> restores.submit(RestoreClient.createRequest("acme", null, namespace)));
+  }
+
+  private static void runJobs(RestoreContext server) throws IOException {
+    RestoreRunner runner = new RestoreRunner(server, Runnable::run);
+    for (String id : runner.listOwnedJobs()) {
+      runner.advanceJob(id);
+      for (RestoreRunner.Step step : runner.listOwnedRanges()) {
+        runner.loadRange(step);
+      }
+      runner.advanceJob(id);
+    }
   }
 
   private String submitRestore(RestoreRequest.Site site) throws IOException {
@@ -173,6 +273,12 @@ class RestoreFaultTest {
           if (site == RestoreRequest.Site.SOURCE && method.getName().equals("load")) {
             sourceLoadStarted.countDown();
             Thread.sleep(Long.MAX_VALUE);
+          }
+          if (method.getName().equals("publish")) {
+            publishedNamespaces.add(((RestoreSpec) arguments[0]).request().toNamespace());
+          } else if (method.getName().equals("checkTarget")
+              && publishedNamespaces.contains(arguments[0])) {
+            throw new RefusedException("the table exists");
           }
           return switch (method.getName()) {
             case "checkTarget" -> false;

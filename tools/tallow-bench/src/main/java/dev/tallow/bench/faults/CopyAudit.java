@@ -126,13 +126,12 @@ final class CopyAudit {
       return;
     }
     rollbackLock.readLock().lock();
-    long startTime = System.currentTimeMillis();
     try {
       restoreAndCheck(check);
     } catch (IOException | UncheckedIOException e) {
       log.increment("restore checks repeated after an error");
       log.print(check + " failed: " + e.toString().lines().findFirst().orElseThrow());
-      int nextAttempt = check.attempt() + (isInjectedQuota(e, startTime) ? 0 : 1);
+      int nextAttempt = check.attempt() + 1;
       if (nextAttempt <= MAX_ATTEMPT_COUNT) {
         Thread.sleep(check.attempt() * 2000L);
         addCheck(
@@ -145,16 +144,6 @@ final class CopyAudit {
       rollbackLock.readLock().unlock();
       pendingCuts.remove(check.cut());
     }
-  }
-
-  /** No restore can start while the repository is full, which it is for a third of each round. */
-  private boolean isInjectedQuota(Exception failure, long startTime) {
-    return failure.toString().contains("Space quota")
-        && log.listFaults().stream()
-            .anyMatch(
-                fault ->
-                    fault.kind() == FaultKind.REPOSITORY_FULL
-                        && fault.overlaps(startTime, System.currentTimeMillis()));
   }
 
   private void restoreAndCheck(Check check) throws IOException, InterruptedException {
