@@ -21,6 +21,7 @@ import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
@@ -169,6 +170,24 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
           new KeyValue(
               get.getRow(), name, name, Bytes.toBytes(fence == null ? "" : fence.session())));
       context.bypass();
+    }
+  }
+
+  /**
+   * HBase files a store's sequence id under the re-encoded name of its family. If that is not
+   * UTF-8, the replay throws, which aborts each RegionServer that opens the region.
+   */
+  @Override
+  public void preReplayWALs(
+      ObserverContext<? extends RegionCoprocessorEnvironment> context,
+      RegionInfo info,
+      Path edits) {
+    Region region = context.getEnvironment().getRegion();
+    for (Store store : region.getStores()) {
+      region
+          .getMaxStoreSeqId()
+          .putIfAbsent(
+              store.getColumnFamilyDescriptor().getName(), store.getMaxSequenceId().orElse(0));
     }
   }
 

@@ -20,11 +20,7 @@ public final class LocalRegions {
   /** Registers the region and its WAL with {@code resources}. */
   public static HRegion createRegion(
       Path directory, ColumnFamilyDescriptorBuilder family, Closer resources) throws IOException {
-    Configuration configuration = HBaseConfiguration.create();
-    configuration.set("hbase.rootdir", directory.toUri().toString());
-    configuration.set(WALFactory.WAL_PROVIDER, "filesystem");
-    configuration.setBoolean("hbase.unsafe.stream.capability.enforce", false);
-    configuration.setBoolean("hbase.hregion.memstore.mslab.enabled", false);
+    Configuration configuration = createConfiguration(directory);
     TableName name = TableName.valueOf("t");
     RegionInfo info = RegionInfoBuilder.newBuilder(name).build();
     WALFactory wals = new WALFactory(configuration, "test");
@@ -41,5 +37,14 @@ public final class LocalRegions {
             wals.getWAL(info));
     resources.register(region::close);
     return region;
+  }
+
+  static Configuration createConfiguration(Path directory) {
+    Configuration configuration = HBaseConfiguration.create();
+    configuration.set("hbase.rootdir", directory.toUri().toString());
+    configuration.set(WALFactory.WAL_PROVIDER, "filesystem");
+    configuration.setBoolean("hbase.unsafe.stream.capability.enforce", false);
+    configuration.setBoolean("hbase.hregion.memstore.mslab.enabled", false);
+    return configuration;
   }
 }
