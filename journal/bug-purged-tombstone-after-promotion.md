@@ -9,6 +9,9 @@
 - **Cost.** Such a promotion takes a scan of the tenant's keys on one server, a read of the ranges that have tombstones, and those compactions.
   That was not measured, and will be hours for terabytes. `--keep-copy` skips it, also while it runs. Purging after each of the source's compactions
   would spare that downtime, but repeats the scan and the compaction every time, and was not built.
-- **Not covered.** A table keeps its tombstones if the repository cannot restore it at its sync point, or if it holds part of an abandoned step.
-  So does a store that the source compacts during the second pass.
+- **Without an image.** If the repository cannot restore a table at its sync point, or the copy holds part of an abandoned step, nothing says which
+  tombstones were purged. The promotion removes all that may have been, as a major compaction could at any time. No scan changes.
+  A damaged manifest no longer blocks the promotion, which read it for the quotas.
+- **Timeout.** With compactions switched off, the promotion waited without a report. After an hour without a finished compaction, it now shows an error.
+- **Not covered.** [`--keep-copy`](bug-keep-copy-keeps-purged-tombstones.md), and a store that the source compacts during the second pass.
 - **Test.** `StaleTableIT.promotedCopyShowsAPutBelowATombstoneThatTheSourcePurged`, which failed without the fix, and `PromotionCases`.

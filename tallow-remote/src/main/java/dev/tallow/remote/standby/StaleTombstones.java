@@ -5,6 +5,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.remote.image.TenantImage;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,7 +22,8 @@ final class StaleTombstones {
   private static final int BATCH_BYTES = 4 << 20;
 
   private final StandbyReplica replica;
-  private final TenantImage.TableImage image;
+  private final TableSchema schema;
+  private final ExpectedCells expectedCells;
   private final String table;
   private final List<Cell> staleTombstones = new ArrayList<>();
 
@@ -30,6 +32,12 @@ final class StaleTombstones {
 
   private final List<Cell> samples = new ArrayList<>();
   private long batchBytes;
+
+  /** Reads cells among which are the tombstones that must stay. */
+  @FunctionalInterface
+  private interface ExpectedCells {
+    CellCursor readRange(KeyRange range) throws IOException;
+  }
 
   /** Reads a cursor by rows. */
   private static final class RowReader {
@@ -54,10 +62,33 @@ final class StaleTombstones {
     }
   }
 
-  StaleTombstones(StandbyReplica replica, TenantImage.TableImage image) {
+  private StaleTombstones(StandbyReplica replica, TableSchema schema, ExpectedCells expectedCells) {
     this.replica = replica;
-    this.image = image;
-    this.table = image.getSchema().name();
+    this.schema = schema;
+    this.expectedCells = expectedCells;
+    this.table = schema.name();
+  }
+
+  static StaleTombstones ofImage(StandbyReplica replica, TenantImage.TableImage image) {
+    return new StaleTombstones(replica, image.getSchema(), range -> image.read(range, range, 0));
+  }
+
+  /**
+   * Without an image, every tombstone up to {@code maxStaleTimestamp} counts as stale. The source
+   * could have purged the live ones at any time, but never gets a purged one back. Under
+   * KEEP_DELETED_CELLS it purges none.
+   */
+  static StaleTombstones ofBound(
+      StandbyReplica replica, TableSchema schema, long maxStaleTimestamp) {
+    return new StaleTombstones(
+        replica,
+        schema,
+        range ->
+            CellCursors.filter(
+                replica.scanTombstones(schema.name(), range),
+                cell ->
+                    cell.timestamp() > maxStaleTimestamp
+                        || schema.keepsDeletedCells(cell.family())));
   }
 
   /** Returns the samples of {@link StandbyReplica#beginPurge}. */
@@ -67,7 +98,7 @@ final class StaleTombstones {
           new RowReader(cursors.register(selectMasking(replica.scanTombstones(table, range))));
       if (stored.nextCell != null) {
         RowReader expected =
-            new RowReader(cursors.register(selectMasking(image.read(range, range, 0))));
+            new RowReader(cursors.register(selectMasking(expectedCells.readRange(range))));
         while (stored.nextCell != null) {
           byte[] row = stored.nextCell.row();
           compareRow(stored.readRow(row), expected.readRow(row));
@@ -85,9 +116,7 @@ final class StaleTombstones {
   private CellCursor selectMasking(CellCursor cells) {
     return CellCursors.filter(
         cells,
-        cell ->
-            TombstoneIndex.isTombstone(cell)
-                && !RowChange.hasNewVersionBehavior(image.getSchema(), cell));
+        cell -> TombstoneIndex.isTombstone(cell) && !RowChange.hasNewVersionBehavior(schema, cell));
   }
 
   private void compareRow(List<Cell> stored, List<Cell> expected) {

@@ -4,6 +4,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.work.Backoff;
 import dev.tallow.common.work.Failures;
 import dev.tallow.remote.catalog.CatalogState;
@@ -16,6 +17,7 @@ import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
 import java.io.Closeable;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
@@ -299,7 +301,7 @@ public final class StandbyApplier implements Closeable {
     NamespaceSettings settings = null;
     try (PinnedImage image = new PinnedImage(context, cut, table -> false)) {
       settings = image.getImage().getSettings();
-    } catch (PinnedImage.UnavailableException e) {
+    } catch (PinnedImage.UnavailableException | CorruptObjectException | FileNotFoundException e) {
       LoggerFactory.getLogger(StandbyApplier.class)
           .warn(
               "tenant {} is promoted without its quotas: {}", catalog.getTenant(), e.getMessage());

@@ -6,11 +6,15 @@ import static dev.tallow.common.model.CellType.DELETE_FAMILY_VERSION;
 import static dev.tallow.common.model.CellType.DELETE_VERSION;
 import static dev.tallow.common.model.CellType.PUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import dev.tallow.common.model.Operation;
+import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
@@ -20,6 +24,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The tombstones and the table states that a promoted copy has. */
 interface PromotionCases {
@@ -110,11 +115,71 @@ interface PromotionCases {
     }
   }
 
-  /** Returns once the promotion has marked a purged tombstone of row r1. */
-  private static void beginPromotion(ScriptedTenant tenant) throws Exception {
+  @Test
+  @ExpectedToFail(
+      value = "--keep-copy waits for no compaction",
+      withExceptions = AssertionError.class)
+  default void promotionThatKeepsTheCopyShowsAPutBelowAPurgedTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("kept_tombstone");
+    applyPurge(tenant);
+    StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
+    tenant.runApplier();
+
+    writePuts(tenant, 5, "r1");
+    assertThat(tenant.scanStandby()).containsExactly("r1/d:q/5=v");
+  }
+
+  @Test
+  default void promotionWithoutAnImageRemovesTheTombstonesThatMayBePurged() throws Exception {
+    ScriptedTenant tenant = createTenant("imageless_purge");
+    applyPurge(tenant);
+    tenant.logCell(DELETE_FAMILY, "r3", "d:", 11);
+    tenant.applyAndCompare();
+    for (Backup backup : tenant.catalog.refresh().backups()) {
+      tenant.storage.objects().delete(tenant.catalog.getFullDirectory(backup.id()) + "/manifest");
+    }
+
+    StandbyControl.requestPromotion(tenant.catalog);
+    tenant.runApplier();
+
+    writePuts(tenant, 5, "r1", "r3");
+    assertThat(tenant.scanStandby()).containsExactly("r1/d:q/5=v");
+  }
+
+  @Test
+  default void promotionReportsCompactionsThatAreSwitchedOff() throws Exception {
+    ScriptedTenant tenant = createTenant("stalled_purge");
+    try (Admin admin = getRemoteConnection().getAdmin()) {
+      admin.compactionSwitch(false, List.of());
+      try {
+        beginPromotion(tenant);
+        tenant.advanceClock(Duration.ofHours(1));
+        for (int attempt = 0; attempt < 2; attempt++) {
+          assertThatIOException().isThrownBy(tenant::runApplierOnce);
+        }
+        assertThat(tenant.getState().error()).contains("compactions are switched on");
+      } finally {
+        admin.compactionSwitch(true, List.of());
+      }
+    }
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreException(IOException.class)
+        .until(() -> !tenant.runApplierOnce());
+    assertThat(tenant.getState().phase()).isEqualTo(StandbyState.Phase.PROMOTED);
+  }
+
+  /** Leaves the standby a tombstone of row r1 that the source has purged. */
+  private static void applyPurge(ScriptedTenant tenant) throws Exception {
     tenant.logCell(DELETE_FAMILY, "r1", "d:", 10);
     tenant.logPurge();
     tenant.applyAndCompare();
+  }
+
+  /** Returns once the promotion has marked a purged tombstone of row r1. */
+  private static void beginPromotion(ScriptedTenant tenant) throws Exception {
+    applyPurge(tenant);
     StandbyControl.requestPromotion(tenant.catalog);
     assertThat(tenant.runApplierOnce()).isTrue();
     assertThat(tenant.runApplierOnce()).isTrue();
