@@ -6,5 +6,5 @@
 - **Fix.** The plugin detects that the store has released the input files without replacing them: before each write and flush, at the next selection, and by a poll.
   It then invalidates the table, and again when the region closes, because the region reopens with the output. It does not delete that output, which HBase's own WAL may name.
 - **Cost.** Two table fulls for such a failure. The plugin reads the private field `HStore.filesCompacting`.
-- **Not covered.** If the server dies instead of closing that region, the second invalidation is missing.
-- **Test.** `StoreFileCases.copiesFollowACompactionThatFailsAfterItsPurgeMarker`. It failed without the fix.
+- **After a crash.** The second invalidation was missing if the server died instead of closing that region. The failure now leaves a record in the spool, which the next opening reports. It is deleted after 30 days.
+- **Test.** `StoreFileCases.copiesFollowACompactionThatFailsAfterItsPurgeMarker` and `PurgeCases.copiesFollowARegionThatReopensWithTheOutputOfAFailedPurgeAfterACrash`. Each failed without its fix.

@@ -1,7 +1,8 @@
-# Copies differ from the source around tombstones (open)
+# Copies differed from the source around tombstones
 
-- **Found by:** an independent tester (a model), on 99bec6d6, with random sequential requests and no fault. Both runs showed it. Tenants with server-assigned timestamps never differed.
-- **Symptom:** (A) Standbys and restores show a bulk-loaded put that an earlier tombstone masks at the source: four tenants. (B) A standby lacks a put after a tombstone, a major compaction, a put at the tombstone's timestamp and a version delete: two tenants. Two tenants also had a `chain_mismatch`.
-- **Cause:** Unknown; minimal sequences of A and B passed. In A, a flush, a split or a third store file follows the load. A guess: the compaction reads the loaded file, but `PurgeRecorder.computePurgeLimit` returns an id below the load's marker.
-- **Fix:** Not attempted.
-- **Test:** None yet. `data/masked-cells.tar.xz` has the fuzzer, excerpts and three traces.
+- **Found by:** an independent tester (a model), on 99bec6d6, with random sequential requests and no fault. `data/masked-cells.tar.xz` has the fuzzer, excerpts and three traces.
+- **Symptom:** (A) Standbys and restores showed a bulk-loaded put that an earlier tombstone masks at the source: four tenants. (B) A standby lacked a put after a tombstone, a major compaction, a put at the tombstone's timestamp and a version delete: two tenants. Two tenants also had a `chain_mismatch`.
+- **Causes:** [A](bug-full-replays-purged-load.md) and [B](bug-reset-before-purge-commit.md) were derived from the excerpts and the code, and then reproduced with blocked hooks.
+  The clusters of the original runs were gone, so their records were not read. In B's excerpt a full follows, which explains why only the standby differed.
+  Each cause leaves a chain that differs from the next snapshot; that they caused the two `chain_mismatch` events is an inference.
+- **Related:** The same reading found [reused sequence ids](bug-crash-reuses-load-sequence-id.md) and [a dropped excess version](bug-flush-drops-masked-version.md).

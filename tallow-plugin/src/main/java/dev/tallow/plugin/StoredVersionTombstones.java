@@ -10,8 +10,10 @@ import java.util.function.Predicate;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.PrivateCellUtil;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
@@ -33,8 +35,14 @@ final class StoredVersionTombstones {
   private final long maxTimestamp;
   private final List<Long> unsearchedTimestamps = new ArrayList<>();
   private long remainingNanos = SEARCH_TIMEOUT.toNanos();
-  private @Nullable Predicate<Long> isMasked;
+  private @Nullable ColumnTombstones tombstones;
   private long maskedCount;
+
+  /**
+   * @param masksVersion whether a version tombstone has a timestamp
+   * @param maxRangeTimestamp the greatest timestamp of a column or family tombstone, or -1
+   */
+  private record ColumnTombstones(Predicate<Long> masksVersion, long maxRangeTimestamp) {}
 
   /** {@code request} is null if the input is in memory. */
   StoredVersionTombstones(HStore store, @Nullable CompactionRequest request) {
@@ -56,7 +64,7 @@ final class StoredVersionTombstones {
 
   void startColumn() {
     unsearchedTimestamps.clear();
-    isMasked = null;
+    tombstones = null;
     maskedCount = 0;
   }
 
@@ -69,22 +77,43 @@ final class StoredVersionTombstones {
   /** Returns an upper bound on the added puts that are masked. {@code cell} is in their column. */
   long countMaskedPuts(Cell cell) {
     for (long timestamp : unsearchedTimestamps) {
-      if (isMasked == null) {
-        isMasked = searchColumn(cell);
-      }
-      maskedCount += isMasked.test(timestamp) ? 1 : 0;
+      maskedCount += getTombstones(cell).masksVersion().test(timestamp) ? 1 : 0;
     }
     unsearchedTimestamps.clear();
     return maskedCount;
   }
 
-  private Predicate<Long> searchColumn(Cell cell) {
+  /**
+   * Whether a tombstone outside the input may mask {@code put}, and be purged without it. A column
+   * reset cannot say whether such a put still exists, so it must not be dropped as an excess
+   * version.
+   */
+  boolean mayBeUnmasked(Cell put) {
+    ColumnFamilyDescriptor family = store.getColumnFamilyDescriptor();
+    if (put.getTimestamp() > maxTimestamp
+        || family.isNewVersionBehavior()
+        || family.getKeepDeletedCells() != KeepDeletedCells.FALSE) {
+      return false;
+    }
+    ColumnTombstones stored = getTombstones(put);
+    return put.getTimestamp() <= stored.maxRangeTimestamp()
+        || stored.masksVersion().test(put.getTimestamp());
+  }
+
+  private ColumnTombstones getTombstones(Cell cell) {
+    if (tombstones == null) {
+      tombstones = searchColumn(cell);
+    }
+    return tombstones;
+  }
+
+  private ColumnTombstones searchColumn(Cell cell) {
     if (remainingNanos > 0) {
       long start = System.nanoTime();
       try {
-        Set<Long> timestamps = readTombstones(cell);
+        ColumnTombstones stored = readTombstones(cell);
         remainingNanos -= System.nanoTime() - start;
-        return timestamps::contains;
+        return stored;
       } catch (IOException | RuntimeException | Error e) {
         // An exception would fail the flush, which aborts the server.
         LoggerFactory.getLogger(StoredVersionTombstones.class)
@@ -92,12 +121,13 @@ final class StoredVersionTombstones {
         remainingNanos = 0;
       }
     }
-    return timestamp -> true;
+    return new ColumnTombstones(timestamp -> true, Long.MAX_VALUE);
   }
 
-  private Set<Long> readTombstones(Cell cell) throws IOException {
+  private ColumnTombstones readTombstones(Cell cell) throws IOException {
     byte[] row = CellUtil.cloneRow(cell);
     Set<Long> timestamps = new HashSet<>();
+    long maxRangeTimestamp = -1;
     List<KeyValueScanner> scanners =
         store.getScanners(false, true, false, null, row, true, row, true, Long.MAX_VALUE, false);
     try {
@@ -112,11 +142,13 @@ final class StoredVersionTombstones {
             if (PrivateCellUtil.isDeleteType(stored)
                 || PrivateCellUtil.isDeleteFamilyVersion(stored)) {
               timestamps.add(stored.getTimestamp());
+            } else if (CellUtil.isDelete(stored)) {
+              maxRangeTimestamp = Math.max(maxRangeTimestamp, stored.getTimestamp());
             }
           }
         }
       }
-      return timestamps;
+      return new ColumnTombstones(timestamps::contains, maxRangeTimestamp);
     } finally {
       scanners.forEach(KeyValueScanner::close);
     }

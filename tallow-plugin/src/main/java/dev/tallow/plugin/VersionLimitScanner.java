@@ -157,7 +157,8 @@ final class VersionLimitScanner extends ForwardingScanner {
     storedCount++;
     boolean accepted =
         isWithinLimits(storedCount, timestamp)
-            || isWithinLimits(storedCount - storedTombstones.countMaskedPuts(put), timestamp);
+            || isWithinLimits(storedCount - storedTombstones.countMaskedPuts(put), timestamp)
+            || storedTombstones.mayBeUnmasked(put);
     storedTombstones.addPut(timestamp);
     return accepted;
   }

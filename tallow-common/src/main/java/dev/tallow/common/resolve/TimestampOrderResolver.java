@@ -83,9 +83,11 @@ final class TimestampOrderResolver implements FamilyResolver {
   @Override
   public boolean acceptBeforeReset(Cell reset, Cell put) {
     long limit = Math.max(getRangeLimit(put), getVersionLimit(put));
+    // A reset can immediately precede a purge's marker, but follows it only after the commit.
     boolean maskedAtReset =
         isWithinLimit(put, limit)
-            || (limit != NO_TOMBSTONE && purges.get((int) limit).commitTime() > reset.commitTime());
+            || (limit != NO_TOMBSTONE
+                && purges.get((int) limit).commitTime() >= reset.commitTime());
     return maskedAtReset && accept(put);
   }
 

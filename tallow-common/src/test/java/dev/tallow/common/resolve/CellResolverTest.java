@@ -70,6 +70,16 @@ class CellResolverTest {
   }
 
   @Test
+  void purgeUnmasksAPutThatAResetWithTheSameCommitTimeOmits() throws IOException {
+    add(DELETE_COLUMN, 100).add(PUT, 50).add(COLUMN_RESET, Long.MAX_VALUE);
+    var purge = new Purge(3, new Operation.PurgeTombstones("t", KeyRange.ALL, NAME, 1));
+    assertThat(
+            describe(
+                CellResolver.resolve(sort(history), createSchema(3, false), List.of(purge), 0)))
+        .containsExactly("PUT@50#2");
+  }
+
+  @Test
   void tombstonesThatACompactionRetainedStillMask() throws IOException {
     add(DELETE_VERSION, 10).add(DELETE_VERSION, 30).add(DELETE_VERSION, 20);
     add(PUT, 10).add(PUT, 20).add(PUT, 30);

@@ -44,6 +44,16 @@ final class BatchLock {
     region.getMVCC().await();
   }
 
+  /** Runs {@code action} while no batch is exclusive. */
+  void runShared(Runnable action) throws InterruptedException, RegionTooBusyException {
+    acquirer.acquireLock(lock.readLock());
+    try {
+      action.run();
+    } finally {
+      lock.readLock().unlock();
+    }
+  }
+
   /** Makes each shared hold of this thread exclusive, also that of an enclosing batch. */
   void upgradeToExclusive() throws InterruptedException, RegionTooBusyException {
     int holdCount = lock.getReadHoldCount();

@@ -18,6 +18,7 @@ final class PendingChanges {
   static final String DIRECTORY = "pending";
   private static final String LOAD = ".load.";
   private static final String PURGE = ".purge.";
+  private static final String FAILURE = ".failure.";
 
   private final RecordDirectory records;
   private final String region;
@@ -38,7 +39,8 @@ final class PendingChanges {
    * The records of the region.
    *
    * @param releasedFiles the loaded files that the cleaner released at the cap
-   * @param lossCauses one for each record that is damaged or precedes a reset of the spool
+   * @param lossCauses one for each record that is damaged, precedes a reset of the spool, or is of
+   *     a failed purge
    */
   record Content(
       List<LoadIntent> loads,
@@ -71,6 +73,15 @@ final class PendingChanges {
     records.delete(getName(intent));
   }
 
+  /** Records that the region has the output of a failed purge, which its next opening loads. */
+  void addFailedPurge() throws IOException {
+    records.createRecord(getName(FAILURE, "purge"), output -> {});
+  }
+
+  void removeFailedPurge() throws IOException {
+    records.delete(getName(FAILURE, "purge"));
+  }
+
   Content read(ControlDirectory control) throws IOException {
     Content content =
         new Content(new ArrayList<>(), new TreeSet<>(), new ArrayList<>(), new TreeSet<>());
@@ -92,6 +103,8 @@ final class PendingChanges {
           <= records.findModificationTime(ControlDirectory.RESET).orElse(0)) {
         String reset = SpoolContinuity.describeReset(control.readResetTime());
         content.lossCauses().add("the record %s may be outdated: %s".formatted(name, reset));
+      } else if (name.startsWith(getName(FAILURE, ""))) {
+        content.lossCauses().add("a region reopened with the output of a failed major compaction");
       } else if (name.startsWith(getName(LOAD, ""))) {
         records.findRecord(name, LoadIntent::read).ifPresent(content.loads()::add);
       } else {

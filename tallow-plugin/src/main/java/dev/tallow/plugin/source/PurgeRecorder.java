@@ -190,6 +190,14 @@ final class PurgeRecorder extends ForwardingScanner {
   }
 
   /**
+   * Whether the store still has the tombstones that the marker drops, and is about to drop them.
+   */
+  boolean isCommitting() throws ReflectiveOperationException {
+    // A commit releases the input files under the lock that excludes new scanners.
+    return intent != null && !failed && holdsInputFiles();
+  }
+
+  /**
    * Records a loss if the logged compaction has ended without its commit, so that the store still
    * has the tombstones. Returns whether it has.
    */
@@ -200,8 +208,7 @@ final class PurgeRecorder extends ForwardingScanner {
           () -> {
             // A commit marks the input files before it releases them.
             if (!holdsInputFiles() && !isCommitted()) {
-              recordLoss("a major compaction failed after its purge of tombstones was logged");
-              failed = true;
+              recordFailure("a major compaction failed after its purge of tombstones was logged");
             }
           },
           this::recordLoss);
@@ -212,9 +219,15 @@ final class PurgeRecorder extends ForwardingScanner {
   /** As {@link #detectFailure}, when HBase has selected the files of {@code other}. */
   void trackSelection(CompactionRequest other) {
     if (!failed && logged && isSupersededBy(other)) {
-      recordLoss("a major compaction was repeated after its purge of tombstones was logged");
-      failed = true;
+      recordFailure("a major compaction was repeated after its purge of tombstones was logged");
     }
+  }
+
+  /** The region reopens with the output, also after a crash, which is a second loss. */
+  private void recordFailure(String cause) {
+    recorder.addFailedPurge(store.getRegionInfo());
+    recordLoss(cause);
+    failed = true;
   }
 
   /** Whether the store and the log agree about this compaction, now and after a reopening. */

@@ -122,6 +122,7 @@ final class RegionHooks extends VersionLimitObserver {
     Hook.runGuarded(orderedColumns::trackStoreFiles, this::recordLoss);
     // After a failure the hooks stay on until the next poll, which loses nothing.
     Hook.runGuarded(() -> getRecorder().applySelection(namespace), cause -> {});
+    runIfEnabled(fileChanges::skipReusableIds);
   }
 
   @Override
@@ -200,6 +201,7 @@ final class RegionHooks extends VersionLimitObserver {
     batchLock.lockShared(batch);
     if (orderedColumns.needsResets(batch)) {
       batchLock.upgradeToExclusive();
+      fileChanges.waitForPurges();
       UncoveredVersions.addRewrites(batch, region);
     }
   }
@@ -309,6 +311,7 @@ final class RegionHooks extends VersionLimitObserver {
       @Nullable CompactionRequest request) {
     if (request != null) {
       Hook.runGuarded(() -> fileChanges.trackSelection(store, request), this::recordLoss);
+      runIfEnabled(() -> fileChanges.raiseOutputId((HStore) store, request));
     }
   }
 
@@ -365,7 +368,7 @@ final class RegionHooks extends VersionLimitObserver {
     if (request != null) {
       Hook.runGuarded(
           () -> {
-            fileChanges.logPurge(request);
+            fileChanges.logPurge(request, batchLock);
             compactedFiles.trackFiles(store, request.getFiles());
             if (unobservedCompactions.remove(request) && isEnabled()) {
               recordLoss("a major compaction began while the plugin's hooks were off");

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.io.HFileLink;
@@ -17,6 +18,8 @@ import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.wal.WALUtil;
 import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.wal.WALSplitUtil;
 import org.apache.hbase.thirdparty.com.google.protobuf.ByteString;
 
 /**
@@ -114,8 +117,12 @@ final class RegionRecovery {
         .findAny();
   }
 
-  /** Appends the markers, which must follow the region's open marker, and deletes the records. */
-  void logCommitted() throws IOException {
+  /**
+   * Appends the markers, which must follow the region's open marker, and deletes the records.
+   *
+   * @return the loads that it logged
+   */
+  List<LoadIntent> logCommitted() throws IOException {
     RegionInfo info = region.getRegionInfo();
     for (PurgeMarker purge : purges) {
       // The new epoch may reuse the sequence ids of the last markers.
@@ -141,7 +148,16 @@ final class RegionRecovery {
               /* replicate= */ false),
           region.getMVCC());
     }
+    if (!loads.isEmpty()) {
+      // These markers lie far above the ids of their files, and no later epoch may reuse their ids.
+      Configuration configuration = region.getReadOnlyConfiguration();
+      WALSplitUtil.writeRegionSequenceIdFile(
+          CommonFSUtils.getWALFileSystem(configuration),
+          region.getWALRegionDir(),
+          region.getMVCC().getWritePoint());
+    }
     recorder.clearPendingChanges(info);
+    return loads;
   }
 
   private void recordLoss(String cause) {

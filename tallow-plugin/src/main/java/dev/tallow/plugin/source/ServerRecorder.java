@@ -237,6 +237,14 @@ final class ServerRecorder {
     writer.write(control -> control.getPendingChanges(region.getEncodedName()).removePurge(intent));
   }
 
+  void addFailedPurge(RegionInfo region) {
+    writer.write(control -> control.getPendingChanges(region.getEncodedName()).addFailedPurge());
+  }
+
+  void removeFailedPurge(RegionInfo region) {
+    writer.write(control -> control.getPendingChanges(region.getEncodedName()).removeFailedPurge());
+  }
+
   /** Records that a change of {@code tenant} is in no WAL. */
   void recordLoss(String tenant, String cause) {
     recordLoss(tenant, "", cause);

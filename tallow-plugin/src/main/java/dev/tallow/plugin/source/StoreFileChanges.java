@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
@@ -29,10 +30,12 @@ import org.jspecify.annotations.Nullable;
 /** One region's bulk loads and purging compactions, which commit apart from their WAL markers. */
 final class StoreFileChanges {
   private static final long ONLINE_POLL_INTERVAL_MS = 20;
+  private static final long COMMIT_POLL_INTERVAL_MS = 2;
 
   private final HRegion region;
   private final RegionServerServices services;
   private final Supplier<ServerRecorder> recorder;
+  private final LoadSequenceIds loadSequenceIds;
   private final Map<Thread, RunningLoad> loads = new ConcurrentHashMap<>();
 
   /** From a compaction's first hook to its second. Requests are compared by identity. */
@@ -61,6 +64,12 @@ final class StoreFileChanges {
     this.region = region;
     this.services = services;
     this.recorder = recorder;
+    this.loadSequenceIds = new LoadSequenceIds(region);
+  }
+
+  /** See {@link LoadSequenceIds#skipReusableIds}. */
+  void skipReusableIds() {
+    loadSequenceIds.skipReusableIds();
   }
 
   /** Examines what is pending for the region, and logs it once the region is online. */
@@ -70,7 +79,7 @@ final class StoreFileChanges {
     Hook.runGuarded(() -> begun.findCommitted(opening.pending()), this::recordLoss);
     recovery =
         () -> {
-          begun.logCommitted();
+          loadSequenceIds.trackMarker(begun.logCommitted());
           raised.logMarkers();
         };
     completeRecoveryWhenOnline();
@@ -139,6 +148,10 @@ final class StoreFileChanges {
     synchronized (this) {
       loadSequenceId = region.getMVCC().getWritePoint();
     }
+    RunningLoad ending = loads.get(Thread.currentThread());
+    if (ending != null) {
+      loadSequenceIds.trackMarker(ending.getIntents());
+    }
     try (RunningLoad load = loads.remove(Thread.currentThread())) {
       if (load != null) {
         load.endCommit();
@@ -172,10 +185,17 @@ final class StoreFileChanges {
     }
   }
 
+  /** Must precede the start of a selected compaction. */
+  void raiseOutputId(HStore store, CompactionRequest request) throws ReflectiveOperationException {
+    if (PurgeRecorder.isNeeded(store, request)) {
+      loadSequenceIds.raiseOutputId(store, request);
+    }
+  }
+
   /**
    * Returns whether the compaction may drop tombstones. It may not while a load's marker lies above
-   * the purge's limit: the log would then show the loaded cells that those tombstones mask. Nor may
-   * it if it would retain some of them for a scanner.
+   * the purge's limit or the output's id: the log would then show the loaded cells that those
+   * tombstones mask. Nor may it if it would retain some of them for a scanner.
    */
   boolean beginCompaction(HStore store, @Nullable CompactionRequest request) throws IOException {
     completeRecovery();
@@ -187,7 +207,9 @@ final class StoreFileChanges {
       return !PurgeRecorder.mustKeepTombstones(store);
     }
     long limit = PurgeRecorder.computePurgeLimit(store, request);
-    if (!loads.isEmpty() || limit < Math.max(loadSequenceId, region.getOpenSeqNum())) {
+    if (!loads.isEmpty()
+        || limit < Math.max(loadSequenceId, region.getOpenSeqNum())
+        || !loadSequenceIds.isCoveredByOutput(store, request)) {
       return false;
     }
     long readPoint =
@@ -216,13 +238,38 @@ final class StoreFileChanges {
     return purge;
   }
 
-  void logPurge(CompactionRequest request) {
+  /**
+   * A column reset omits masked puts, and the log takes a purge's marker for its commit. So a batch
+   * with resets either precedes the marker, by {@code batchLock}, or calls {@link #waitForPurges}.
+   */
+  void logPurge(CompactionRequest request, BatchLock batchLock) {
     PurgeRecorder purge = purges.remove(request);
     if (purge != null) {
       committingPurges.removeIf(PurgeRecorder::isSettled);
+      Hook.runGuarded(
+          () -> batchLock.runShared(() -> committingPurges.add(purge)), this::recordLoss);
+      // Also if the lock timed out.
       committingPurges.add(purge);
       purge.logPurge();
     }
+  }
+
+  /** Waits until each logged purge has committed or failed. The caller excludes other writes. */
+  void waitForPurges()
+      throws InterruptedException, ReflectiveOperationException, RegionTooBusyException {
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(RegionHooks.LOCK_TIMEOUT_SECONDS);
+    for (PurgeRecorder purge : committingPurges) {
+      while (purge.isCommitting()) {
+        if (System.nanoTime() - deadline > 0) {
+          throw new RegionTooBusyException(
+              "a major compaction of region %s did not commit within %d s"
+                  .formatted(
+                      region.getRegionInfo().getEncodedName(), RegionHooks.LOCK_TIMEOUT_SECONDS));
+        }
+        Thread.sleep(COMMIT_POLL_INTERVAL_MS);
+      }
+    }
+    detectFailedPurges();
   }
 
   /** Every snapshot of a region that can compact begins with a flush, which delays a close. */
@@ -247,6 +294,7 @@ final class StoreFileChanges {
     endPurges(purge -> true);
     if (committingPurges.stream().anyMatch(PurgeRecorder::detectFailure)) {
       recordLoss("a region may reopen with the output of a failed major compaction");
+      recorder.get().removeFailedPurge(region.getRegionInfo());
     }
   }
 

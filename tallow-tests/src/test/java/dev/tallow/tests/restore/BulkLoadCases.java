@@ -49,6 +49,8 @@ abstract class BulkLoadCases extends RestoreScenarioBase {
 
   static void createLoadTenants() throws IOException {
     TENANTS.put("exposed", new ComparedTenant(source, client, "exposed", "t"));
+    TENANTS.put("masked", new ComparedTenant(source, client, "masked", "t", "u"));
+    TENANTS.put("reused", new ComparedTenant(source, client, "reused", "t"));
     for (String name : List.of("uncovered", "ordered", "unflushable")) {
       TENANTS.put(name, new ComparedTenant(source, client, name));
     }
@@ -183,6 +185,68 @@ abstract class BulkLoadCases extends RestoreScenarioBase {
     tenant.assertRebaselinedTables("t");
   }
 
+  @Test
+  void fullRestoresNoLoadedPutThatAPurgeDroppedBeforeItsSnapshot() throws Exception {
+    ComparedTenant tenant = TENANTS.get("masked");
+    List<String> tables = List.of("t", "u");
+    for (String table : tables) {
+      tenant.putCell(table, "unflushed", "b", 1);
+      interfere(Hook.FLUSH, tenant.getTable(table));
+    }
+    FutureTask<Void> full =
+        startTask(
+            () -> TableChangeIT.FIXTURE.runJson("backup", "start", "masked", "--full", "--wait"));
+    // The full's log has begun, and the second table's snapshot waits for the first one's flush.
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> isFlushBlocked(tenant, "t") || isFlushBlocked(tenant, "u"));
+    int firstIndex = isFlushBlocked(tenant, "t") ? 0 : 1;
+    String second = tables.get(1 - firstIndex);
+    endInterference(Hook.FLUSH, tenant.getTable(second));
+    loadMaskedPut(tenant, second);
+    compactWithoutFlush(tenant.getTable(second));
+    endInterference(Hook.FLUSH, tenant.getTable(tables.get(firstIndex)));
+    full.get();
+
+    assertCopiesFollowPurge(tenant, second);
+    assertThat(tenant.listEventTypes())
+        .doesNotContain("capture_loss", "chain_mismatch", "rebaseline");
+  }
+
+  @Test
+  void purgeAfterACrashCoversTheLastLoad() throws Exception {
+    ComparedTenant tenant = TENANTS.get("reused");
+    loadMaskedPut(tenant, "t");
+    cluster.killNode(TableChangeIT.SERVER);
+    cluster.startNode(TableChangeIT.SERVER);
+    assertThat(scanValues(tenant.getTable("t"))).containsExactly("loaded 1");
+    compactWithoutFlush(tenant.getTable("t"));
+
+    assertCopiesFollowPurge(tenant, "t");
+    tenant.assertNoRebaseline();
+  }
+
+  private static boolean isFlushBlocked(ComparedTenant tenant, String table) throws IOException {
+    return fileSystem.exists(
+        Hook.FLUSH.getBlockedFile(source.getConfiguration(), tenant.getTable(table)));
+  }
+
+  /** Loads "row0", which a tombstone masks, and "row1". */
+  private static void loadMaskedPut(ComparedTenant tenant, String table) throws IOException {
+    try (Table writer = source.getConnection().getTable(tenant.getTable(table))) {
+      writer.delete(new Delete(Bytes.toBytes("row0")).addFamily(FAMILY, LOAD_TIMESTAMP));
+    }
+    tenant.loadRows(table, "row", 2, "a");
+  }
+
+  /** The compaction has dropped the tombstone of {@link #loadMaskedPut}, and the masked put. */
+  private static void assertCopiesFollowPurge(ComparedTenant tenant, String table)
+      throws IOException {
+    tenant.putCell(table, "row0", "a", 1);
+    assertThat(scanValues(tenant.getTable(table))).containsExactly("put row0", "loaded 1");
+    tenant.assertCopiesEqualSource();
+  }
+
   static Path getRootPath(String name) throws IOException {
     return new Path(CommonFSUtils.getRootDir(source.getConfiguration()), name);
   }
@@ -229,8 +293,7 @@ abstract class BulkLoadCases extends RestoreScenarioBase {
     BulkLoadHFiles.create(source.getConfiguration()).bulkLoad(table, directory);
   }
 
-  private static void deleteVersion(TableName table, String row, long timestamp)
-      throws IOException {
+  static void deleteVersion(TableName table, String row, long timestamp) throws IOException {
     try (Table writer = source.getConnection().getTable(table)) {
       writer.delete(new Delete(Bytes.toBytes(row)).addColumn(FAMILY, QUALIFIER, timestamp));
     }

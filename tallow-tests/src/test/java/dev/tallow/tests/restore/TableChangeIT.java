@@ -62,9 +62,9 @@ import org.junit.jupiter.api.io.TempDir;
  * Snapshot operations, schema changes and interrupted changes of one table, through to restores and
  * the standby. The source has compressed WALs and multiwal.
  */
-class TableChangeIT extends StoreFileCases {
+class TableChangeIT extends PurgeCases {
   private static final byte TAG_TYPE = 70;
-  private static final String SERVER = "source-regionserver-1";
+  static final String SERVER = "source-regionserver-1";
 
   @RegisterExtension static final ClusterFixture FIXTURE = new ClusterFixture(createSpec());
 
