@@ -1,10 +1,16 @@
 package dev.tallow.common.store;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tallow.common.work.Notifications;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -17,6 +23,7 @@ public final class CachedValue<T> {
   private final Predicate<Notifications.ReadMark> isRecent;
   private final Loader<T> loader;
   private final AtomicReference<@Nullable FutureTask<T>> runningLoad = new AtomicReference<>();
+  private final AtomicBoolean isReloading = new AtomicBoolean();
   private volatile @Nullable Loaded<T> loaded;
 
   /** Reads the value from storage. */
@@ -47,6 +54,34 @@ public final class CachedValue<T> {
   public T get() throws IOException {
     Loaded<T> current = loaded;
     return current != null && isRecent.test(current.mark()) ? current.value() : joinOrStartLoad();
+  }
+
+  /**
+   * As {@link #get}, but returns the previous value while a reload on {@code executor} runs. Only
+   * the call that starts the reload waits for it, and for at most {@code timeout}.
+   */
+  public T getOrPrevious(Executor executor, Duration timeout) throws IOException {
+    Loaded<T> current = loaded;
+    if (current == null) {
+      return joinOrStartLoad();
+    }
+    if (isRecent.test(current.mark()) || !isReloading.compareAndSet(false, true)) {
+      return current.value();
+    }
+    FutureTask<T> reload = new FutureTask<>(this::joinOrStartLoad);
+    executor.execute(
+        () -> {
+          reload.run();
+          isReloading.set(false);
+        });
+    try {
+      Uninterruptibles.getUninterruptibly(reload, timeout.toMillis(), TimeUnit.MILLISECONDS);
+    } catch (TimeoutException e) {
+      return current.value();
+    } catch (ExecutionException e) {
+      // The next statement rethrows the loader's exception.
+    }
+    return IoFutures.getResult(reload);
   }
 
   private T joinOrStartLoad() throws IOException {

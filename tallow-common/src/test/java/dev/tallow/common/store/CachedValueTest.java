@@ -5,15 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class CachedValueTest {
   private final AtomicInteger loadCount = new AtomicInteger();
@@ -52,6 +55,31 @@ class CachedValueTest {
     }
     assertThat(loadCount).hasValue(1);
     assertThat(value.get()).isEqualTo(2);
+  }
+
+  @Test
+  @Timeout(60)
+  void slowReloadDelaysNoCallerThatAcceptsThePreviousValue() throws IOException {
+    CachedValue<Integer> outdated =
+        new CachedValue<>(
+            InstantSource.system(),
+            Duration.ZERO,
+            () -> {
+              if (loadCount.get() == 1) {
+                Uninterruptibles.awaitUninterruptibly(release);
+              }
+              return loadCount.incrementAndGet();
+            });
+    Executor executor = task -> new Thread(task).start();
+    assertThat(outdated.getOrPrevious(executor, Duration.ZERO)).isEqualTo(1);
+
+    assertThat(outdated.getOrPrevious(executor, Duration.ZERO)).isEqualTo(1);
+    assertThat(outdated.getOrPrevious(executor, Duration.ofDays(1))).isEqualTo(1);
+
+    release.countDown();
+    while (outdated.getOrPrevious(executor, Duration.ZERO) == 1) {
+      Thread.onSpinWait();
+    }
   }
 
   @Test

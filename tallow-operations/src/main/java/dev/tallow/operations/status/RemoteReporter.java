@@ -41,6 +41,9 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
   /** Each reading of the progress costs a storage call for every running full. */
   private static final Duration FULL_PROGRESS_INTERVAL = Duration.ofSeconds(5);
 
+  /** The progress only serves forecasts, so a slow reading must not delay the reports. */
+  private static final Duration FULL_PROGRESS_TIMEOUT = Duration.ofMillis(500);
+
   private final Storage storage;
   private final InstantSource clock;
   private final TenantReports<RemoteTenant> reports;
@@ -54,6 +57,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     this.storage = storage;
     this.clock = clock;
     FullProgressReader fulls = new FullProgressReader(storage, catalog, settings, clock);
+    CachedValue<Map<String, FullProgress>> fullProgress =
+        new CachedValue<>(clock, FULL_PROGRESS_INTERVAL, fulls::getProgress);
     this.reports =
         new TenantReports<>(
             storage,
@@ -63,7 +68,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
                 catalog,
                 settings,
                 clock,
-                new CachedValue<>(clock, FULL_PROGRESS_INTERVAL, fulls::getProgress)));
+                () -> fullProgress.getOrPrevious(executor, FULL_PROGRESS_TIMEOUT)));
   }
 
   public void publish(Ownership ownership) throws IOException {
@@ -99,7 +104,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       Catalog catalog,
       Supplier<Settings> settings,
       InstantSource clock,
-      CachedValue<Map<String, FullProgress>> fullProgress)
+      CachedValue.Loader<Map<String, FullProgress>> fullProgress)
       implements TenantReports.Reporter<RemoteTenant> {
     @Override
     public Class<RemoteTenant[]> getArrayType() {
@@ -132,7 +137,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       boolean isLive = window != null && window.to() == state.logEnd();
       String runningFull = state.findRunningFull().map(Backup::id).orElse(null);
       FullProgress baseline =
-          isLive || runningFull == null ? null : fullProgress.get().get(runningFull);
+          isLive || runningFull == null ? null : fullProgress.load().get(runningFull);
       return new RemoteTenant(
           key,
           now,
