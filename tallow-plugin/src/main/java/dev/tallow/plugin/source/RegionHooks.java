@@ -3,6 +3,7 @@ package dev.tallow.plugin.source;
 import dev.tallow.plugin.CompactedFiles;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
+import dev.tallow.plugin.InMemoryFlushSuspension;
 import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.VersionLimitObserver;
 import dev.tallow.plugin.standby.SnapshotFlush;
@@ -67,6 +68,7 @@ final class RegionHooks extends VersionLimitObserver {
   private final StoreFileChanges fileChanges;
   private final OrderedColumns orderedColumns;
   private final CompactedFiles compactedFiles = new CompactedFiles();
+  private final InMemoryFlushSuspension flushSuspension = new InMemoryFlushSuspension();
   private final boolean hasMetaFamily;
 
   /** The running compactions that began with the hooks off. Requests are compared by identity. */
@@ -230,6 +232,7 @@ final class RegionHooks extends VersionLimitObserver {
       resets.attachTo(key);
     }
     fileChanges.trackEdit(edit);
+    flushSuspension.beginBatch(region, edit);
   }
 
   /**
@@ -242,6 +245,7 @@ final class RegionHooks extends VersionLimitObserver {
       ObserverContext<RegionCoprocessorEnvironment> context,
       MiniBatchOperationInProgress<Mutation> batch) {
     Hook.runGuarded(() -> batchLock.unlockBatch(batch), this::recordLoss);
+    Hook.runGuarded(() -> flushSuspension.endBatch(region), this::recordLoss);
     runIfEnabled(
         () -> {
           if (WriteDurability.skipsWal(batch, region)) {
@@ -256,6 +260,7 @@ final class RegionHooks extends VersionLimitObserver {
       MiniBatchOperationInProgress<Mutation> batch,
       boolean success) {
     Hook.runGuarded(() -> batchLock.unlockBatch(batch), this::recordLoss);
+    Hook.runGuarded(() -> flushSuspension.endBatch(region), this::recordLoss);
   }
 
   @Override

@@ -4,6 +4,7 @@ import com.google.protobuf.Service;
 import dev.tallow.plugin.CompactedFiles;
 import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
+import dev.tallow.plugin.InMemoryFlushSuspension;
 import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.RegionProbeService;
@@ -39,6 +40,8 @@ import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTrack
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.Pair;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.hadoop.hbase.wal.WALKey;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,6 +55,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   private final RegionGate gate = new RegionGate();
   private final CutPin cut = new CutPin();
   private final CompactedFiles compactedFiles = new CompactedFiles();
+  private final InMemoryFlushSuspension flushSuspension = new InMemoryFlushSuspension();
   private final Optional<RegionObserver> observer =
       Optional.of(
           GuardedObserver.wrapObserver(
@@ -95,11 +99,18 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   }
 
   @Override
+  public void preWALAppend(
+      ObserverContext<RegionCoprocessorEnvironment> context, WALKey key, WALEdit edit) {
+    flushSuspension.beginBatch((HRegion) context.getEnvironment().getRegion(), edit);
+  }
+
+  @Override
   public void postBatchMutateIndispensably(
       ObserverContext<RegionCoprocessorEnvironment> context,
       MiniBatchOperationInProgress<Mutation> batch,
       boolean success) {
     gate.endWrite();
+    flushSuspension.endBatch((HRegion) context.getEnvironment().getRegion());
   }
 
   @Override
