@@ -55,7 +55,7 @@ public final class Eraser {
           "tenant %s still has its namespace; drop it at the source, wait until 'tallow status %s' reports that, and repeat"
               .formatted(tenant, tenant.name()));
     }
-    checkUnretained(tenant, state, state.logEnd(), settings, now);
+    checkUnretained(repository, tenant, state, state.logEnd(), settings, now);
   }
 
   /**
@@ -74,7 +74,7 @@ public final class Eraser {
       TenantId current = repository.findTenant(tenant.name()).orElseThrow(() -> e);
       CatalogState currentState = repository.open(current).refresh();
       currentState.controls().requireNoHold(tenant, "erasing it");
-      checkUnretained(tenant, currentState, endTime, settings, now);
+      checkUnretained(repository, tenant, currentState, endTime, settings, now);
       return 0;
     }
     checkErasable(repository, tenant, state, settings, now);
@@ -102,7 +102,13 @@ public final class Eraser {
   }
 
   private static void checkUnretained(
-      TenantId tenant, CatalogState state, long endTime, Settings settings, long now) {
+      Repository repository,
+      TenantId tenant,
+      CatalogState state,
+      long endTime,
+      Settings settings,
+      long now)
+      throws IOException {
     long minimumMillis =
         Retention.resolveMinimumMillis(Retention.getMinimumMillis(settings), state);
     long retainedTo = endTime + minimumMillis;
@@ -111,15 +117,7 @@ public final class Eraser {
           "repository.minimum-retention keeps tenant %s until %s; repeat after that"
               .formatted(tenant, Instant.ofEpochMilli(retainedTo)));
     }
-    // A verification has no result to protect, and its pin outlasts a crash.
-    if (state.garbage().pins().entrySet().stream()
-        .anyMatch(
-            pin ->
-                pin.getValue().expiresAt() > now
-                    && !pin.getKey().startsWith(Verifier.PIN_PREFIX))) {
-      throw new RefusedException(
-          "a restore or drill is reading tenant %s; see 'tallow restores'".formatted(tenant));
-    }
+    ReaderPins.requireNoReader(repository.open(tenant), state, now);
   }
 
   public void eraseTenant(TenantId tenant) throws IOException, InterruptedException {

@@ -14,6 +14,8 @@ import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.remote.restore.DrillRunner;
+import dev.tallow.remote.restore.JobDirectory;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
@@ -158,17 +160,7 @@ class RepairTest {
 
   @Test
   void pinOfAnInterruptedVerificationDoesNotBlockAnErasure() throws IOException {
-    buildChain();
-    long end = fixture.appendRow();
-    fixture.catalog.appendSegments(
-        List.of(
-            new Segment(
-                end,
-                end + 1,
-                List.of(),
-                List.of(new TimedOperation(end + 1, new Operation.DropNamespace())),
-                null)),
-        0);
+    buildDroppedTenant();
     Settings settings = new Settings(Map.of());
     CatalogState verifying = fixture.catalog.pin("verify-1", Duration.ofDays(1));
     CatalogState restoring = fixture.catalog.pin("restore-1", Duration.ofDays(1));
@@ -240,5 +232,41 @@ class RepairTest {
 
     assertThat(listStates()).containsOnly(Backup.State.EXPIRED);
     assertThat(report.problems()).isEmpty();
+  }
+
+  @Test
+  void pinWhoseHolderHasEndedDoesNotBlockAnErasure() throws IOException {
+    buildDroppedTenant();
+    String jobId = JobDirectory.createId(fixture.time.get());
+    for (String pinId : List.of("standby-1", "net-proof-1", full.id(), "drill", jobId)) {
+      fixture.catalog.pin(pinId, Duration.ofDays(1));
+    }
+
+    assertThat(countErasableBackups()).isEqualTo(3);
+
+    new JobDirectory<>(fixture.storage, "restores", String.class).activateJob(jobId, "spec");
+    assertThatThrownBy(this::countErasableBackups).hasMessageContaining(jobId);
+    fixture.catalog.unpin(jobId);
+    DrillRunner.startDrill(fixture.catalog, fixture.time.get());
+    assertThatThrownBy(this::countErasableBackups).hasMessageContaining("pin drill");
+  }
+
+  private int countErasableBackups() throws IOException {
+    return Eraser.checkAndCountBackups(
+        fixture.repository, TENANT, new Settings(Map.of()), fixture.time.get());
+  }
+
+  private void buildDroppedTenant() throws IOException {
+    buildChain();
+    long end = fixture.appendRow();
+    fixture.catalog.appendSegments(
+        List.of(
+            new Segment(
+                end,
+                end + 1,
+                List.of(),
+                List.of(new TimedOperation(end + 1, new Operation.DropNamespace())),
+                null)),
+        0);
   }
 }
