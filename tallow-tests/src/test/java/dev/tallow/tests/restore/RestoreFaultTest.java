@@ -62,6 +62,8 @@ class RestoreFaultTest {
   private Restores restores;
   private ChainBuilder chain;
   private Storage overflow;
+  private boolean isSourceBlocked = true;
+  private final Set<String> existingNamespaces = ConcurrentHashMap.newKeySet();
   private final Set<String> publishedNamespaces = ConcurrentHashMap.newKeySet();
 
   @BeforeEach
@@ -234,6 +236,37 @@ class RestoreFaultTest {
             new DestructiveOperation(firstTime + 2, "drop_family", "t", firstTime + 1));
   }
 
+  @Test
+  void restoreToTheSourceRefusesANamespaceThatAppearedMeanwhile() throws IOException {
+    isSourceBlocked = false;
+    String id = submitRestore(RestoreRequest.Site.SOURCE);
+    existingNamespaces.add("copy");
+
+    runJobs(context);
+
+    assertThat(restores.getJob(id).error()).contains("--allow-other-tenant");
+    assertThat(publishedNamespaces).isEmpty();
+  }
+
+  @Test
+  void concurrentRestoresOfOneTenantShareANewNamespaceAtTheSource() throws IOException {
+    isSourceBlocked = false;
+    submitRestore(RestoreRequest.Site.SOURCE);
+    restores.submit(
+        new RestoreRequest(
+            "acme", null, null, "copy", "t", "u", KeyRange.ALL, false, RestoreRequest.Site.SOURCE));
+    RestoreRunner runner = new RestoreRunner(context, Runnable::run);
+    for (String id : runner.listOwnedJobs()) {
+      runner.advanceJob(id);
+    }
+
+    runJobs(context);
+
+    assertThat(restores.listJobs())
+        .extracting(RestoreStatus::state)
+        .containsExactly(RestoreStatus.State.COMPLETE, RestoreStatus.State.COMPLETE);
+  }
+
   private void alterFamilies(String... families) throws IOException {
     TableDescriptorBuilder table = TableDescriptorBuilder.newBuilder(TableName.valueOf("acme:t"));
     for (String family : families) {
@@ -270,18 +303,23 @@ class RestoreFaultTest {
     return Reflection.newProxy(
         RestoreTarget.class,
         (proxy, method, arguments) -> {
-          if (site == RestoreRequest.Site.SOURCE && method.getName().equals("load")) {
+          if (isSourceBlocked
+              && site == RestoreRequest.Site.SOURCE
+              && method.getName().equals("load")) {
             sourceLoadStarted.countDown();
             Thread.sleep(Long.MAX_VALUE);
           }
           if (method.getName().equals("publish")) {
             publishedNamespaces.add(((RestoreSpec) arguments[0]).request().toNamespace());
+            existingNamespaces.addAll(publishedNamespaces);
           } else if (method.getName().equals("checkTarget")
+              && !arguments[1].equals(List.of())
               && publishedNamespaces.contains(arguments[0])) {
             throw new RefusedException("the table exists");
           }
           return switch (method.getName()) {
-            case "checkTarget" -> false;
+            case "checkTarget" -> existingNamespaces.contains(arguments[0]);
+            case "hasCreatedNamespace" -> false;
             case "load" -> new RestoreTarget.Totals(1, 1);
             case "publish" -> List.of();
             default -> null;
