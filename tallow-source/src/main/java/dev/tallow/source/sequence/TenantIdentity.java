@@ -103,7 +103,9 @@ final class TenantIdentity {
     boolean exists = source.hasTenant(name);
     boolean hasDrop =
         timeline.findDropTime(queue.getState().sealedTo(), Long.MAX_VALUE).isPresent();
-    boolean needsGap = exists ? hasDrop && findIncarnation().orElse(0) == incarnation : caughtUp;
+    // Without the plugin's counters, nothing else reports that the spool was emptied.
+    boolean lostLog = hasDrop || (caughtUp && queue.getState().lastIncarnation() == 0);
+    boolean needsGap = exists ? lostLog && findIncarnation().orElse(0) == incarnation : caughtUp;
     if (!needsGap) {
       return true;
     }
