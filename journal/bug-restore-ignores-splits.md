@@ -4,4 +4,4 @@
 
 **Cause.** The log has no operation for a split or merge.
 
-**Test.** None yet: it needs a split on a cluster.
+**Test.** `FullRecoveryIT.restoreHasASplitThatFollowsTheFull`, which is expected to fail.

@@ -4,22 +4,19 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 
 ## Open
 
-- [An alter without reopening leaves copies wrong](bug-alter-without-reopen-corrupts-copies.md)
-- [A release that timed out ends a later hold](bug-failed-release-ends-later-hold.md)
-- [A full repository refuses restores and promotions](bug-full-repository-refuses-restores.md)
-- [Copies differ from the source around tombstones](bug-fuzzer-masked-cells-differ.md)
+- [A full repository refuses promotions](bug-full-repository-refuses-promotions.md)
+- [A copy that is promoted with --keep-copy keeps purged tombstones](bug-keep-copy-keeps-purged-tombstones.md)
 - [A table name with a digit outside ASCII fails its tenant's fulls](bug-non-ascii-digit-fails-fulls.md)
-- [A promotion drops the recorded retention](bug-promotion-drops-recorded-retention.md)
 - [A restore lacks the splits after the newest full](bug-restore-ignores-splits.md)
-- [A rollback of the source's HDFS is noticed only by the next full](bug-source-rollback-undetected.md)
-- [A token from a promotion restores old data after the failback](bug-tenant-token-stale-after-failback.md)
-- [A used-up read throttle stops a promoted tenant's backups](bug-throttle-stops-promoted-backups.md)
 
 ## Fixed
 
 - [An agent clock that was briefly ahead shifted all later commit times](bug-agent-clock-step-persists.md)
 - [An agent without a link kept its tenants](bug-agent-without-link-keeps-tenants.md)
+- [Copies stayed wrong after an alter that did not reopen regions](bug-alter-without-reopen-corrupts-copies.md)
 - [The audit log omitted a padded request's parameters](bug-audit-omits-padded-request.md)
+- [A family name that is not UTF-8 aborted remote RegionServers](bug-binary-family-aborts-remote-replay.md)
+- [Copies lacked cells of a family whose name is not UTF-8](bug-binary-family-name-loses-cells.md)
 - [A bulk load took the link from a tenant of higher priority](bug-bulk-load-blocks-other-tenant.md)
 - [Two files of one bulk load shared a key, and copies kept the wrong value](bug-bulk-load-equal-keys.md)
 - [A bulk load of 1,200 files into a region stalled every tenant](bug-bulk-load-many-files-stalls-all.md)
@@ -28,35 +25,50 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A bulk-loaded cell without a valid type was deleted only in the copies](bug-bulk-load-untyped-cells.md)
 - [One expired cell TTL withdrew a chain](bug-cell-ttl-suspects-chain.md)
 - [A smaller `full.chunk-size` on the servers withdrew every chain](bug-chunk-size-false-mismatch.md)
+- [A clock that was briefly ahead hid later alerts and stopped the report's history](bug-clock-step-hides-alerts-and-history.md)
 - [A region that closed just after a major compaction got a false gap](bug-closing-region-repeats-purge-gap.md)
 - [A full stayed complete after the collector deleted its shared pack](bug-collector-deletes-from-older-copy.md)
 - [A compaction that failed after its marker purged tombstones only in the copies](bug-compaction-fails-after-purge-marker.md)
 - [Compacting a backfill exhausted the heap](bug-compaction-heap-after-outage.md)
 - [A bulk-loaded file with one corrupt block stalled its tenant](bug-corrupt-bulk-load-stalls-tenant.md)
 - [A damaged catalog of a finished promotion captured the tenant's name](bug-corrupt-finished-promotion-blocks-tenant.md)
+- [After a crash, a purge did not cover the last bulk load](bug-crash-reuses-load-sequence-id.md)
 - [One damaged job record failed every drill](bug-damaged-job-record-fails-drills.md)
 - [One lost object deleted a whole kept full](bug-damaged-kept-full-deleted.md)
 - [Two clicks started two restores](bug-dashboard-double-click-starts-two-restores.md)
 - [A focused button moved to another job](bug-dashboard-focus-moves-to-another-job.md)
 - ["Worst first" ignored the age](bug-dashboard-order-ignores-age.md)
 - [An earlier tenant's page restored the newer tenant](bug-dashboard-restores-newer-tenant.md)
+- [The dashboard restored the wrong history of a promoted tenant](bug-dashboard-restores-wrong-history.md)
 - [The dashboard showed old values as current](bug-dashboard-shows-old-values-as-current.md)
 - [A tenant's DDL counted against no cap](bug-ddl-log-exceeds-cap.md)
+- [A bulk load and a drop of a table with a ZSTD dictionary stalled its tenant](bug-dictionary-load-then-drop.md)
 - [Under the C locale, a directory repository omitted a tenant and stalled an idle one](bug-directory-repository-depends-on-locale.md)
 - [A full of a disabled table read a compacted file](bug-disabled-full-reads-compacted-file.md)
 - [A namespace drop deleted a held standby](bug-drop-deletes-held-standby.md)
+- [The cuts before a namespace's drop ignored DDL that capture had not read](bug-dropped-namespace-cuts-ignore-ddl.md)
 - [A dropped promoted namespace could not be retired](bug-dropped-promoted-namespace-stuck.md)
+- [`backup drops` omitted dropped families](bug-drops-omit-families.md)
 - [A commit into an emptied repository stalled its tenant](bug-emptied-repository-stalls-tenant.md)
 - [An erasure left the tenant's key](bug-erase-leaves-data-key.md)
 - [A tenant that failed back to a rebuilt source could not be erased](bug-erase-refused-after-rebuilt-source.md)
+- [The repeated drop of an erased tenant left its successor without a gap](bug-erased-id-hides-repeated-drop.md)
+- [A command for a recreated namespace discarded its predecessor's last writes](bug-eviction-discards-predecessors-log.md)
+- [An expiry failed a running drill](bug-expiry-fails-running-drill.md)
 - [A failback brought back removed quotas](bug-failback-keeps-removed-quota.md)
 - [An agent restart after the seal stalled a failback](bug-failback-restart-after-seal.md)
+- [A release that timed out ended a later hold](bug-failed-release-ends-later-hold.md)
 - [A failed request for a restore left a pin of two days](bug-failed-submission-keeps-pin.md)
 - [Three failover steps lacked a check](bug-failover-steps-without-evidence.md)
 - [Raising the limits of a family named `c++` stalled every tenant](bug-family-name-plus-stalls-all.md)
+- [A flush during a compaction dropped a put that copies then unmasked](bug-flush-drops-masked-version.md)
 - [A full just before a compaction's commit kept its purged tombstones](bug-full-keeps-purged-tombstones.md)
+- [A full restored a loaded put that a compaction had dropped](bug-full-replays-purged-load.md)
+- [A full repository refused restores](bug-full-repository-refuses-restores.md)
 - [A full's snapshot counted against the tenant's space quota](bug-full-snapshot-exceeds-space-quota.md)
+- [Copies differed from the source around tombstones](bug-fuzzer-masked-cells-differ.md)
 - [A promotion ended a hold](bug-hold-ignored-after-promotion.md)
+- [A hold did not stop a running failback](bug-hold-ignored-by-running-failback.md)
 - [An imported retired key became the newest](bug-imported-retired-key-becomes-newest.md)
 - [An increment of a reverted cell corrupted the source's table](bug-increment-after-revert-corrupts-hfile.md)
 - [`backup start --incremental --wait` confirmed a full that was already running](bug-incremental-wait-returns-running-full.md)
@@ -73,28 +85,35 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A restore to a long namespace made the remote master loop and fill HDFS](bug-long-namespace-loops-remote-master.md)
 - [A lost backfill was reported as a shorter gap than it caused](bug-lost-backfill-gap-too-short.md)
 - [One lost commit file discarded the hold after it](bug-lost-commit-discards-hold.md)
+- [The remedy for a lost promoted copy removed its TTLs](bug-lost-copy-runbook-removes-ttls.md)
+- [An older spool kept a dropped tenant id for ever](bug-lost-drop-stalls-recreated-namespace.md)
 - [One lost manifest stopped the repairs of all fulls](bug-lost-manifest-blocks-repairs.md)
 - [The loss of the newest commit ended a hold](bug-lost-newest-commit-ends-hold.md)
+- [The loss of a catalog's newest commit went unnoticed](bug-lost-newest-commit-unnoticed.md)
 - [Empty fulls of a lost promoted copy expired its real ones](bug-lost-site-expires-promoted-backups.md)
 - [A held tenant kept its sync point without a standby](bug-lost-site-keeps-held-sync-point.md)
 - [A tenant that created hundreds of tables under authorization stalled every tenant](bug-many-tables-with-grants-stall-all.md)
 - [A master that died while it took over gave every tenant a false gap](bug-master-dies-before-plugin-gaps-all.md)
 - [A master failover released WALs that were held within the cap](bug-master-failover-releases-held-wals.md)
 - [DDL under a master without the plugin was lost without a gap](bug-master-without-plugin-loses-ddl.md)
+- [A missing mount looked like an emptied repository](bug-missing-mount-starts-empty-repository.md)
 - [A mistyped number blocked the standby after its correction](bug-mistyped-attribute-blocks-standby.md)
 - [Turning MOB off without a compaction made the copies differ from the source](bug-mob-disabled-with-references.md)
 - [MOB store files that were loaded into a plain family made the copies differ](bug-mob-files-loaded-without-mob.md)
 - [Moving a family out of MOB replaced the standby's values with file names](bug-mob-migration-corrupts-standby.md)
 - [`modifyNamespace` removed a promoted copy's fence](bug-modify-promoted-namespace.md)
+- [A restore by name did not find an earlier promotion's backup](bug-name-misses-earlier-promotions-backup.md)
 - [A closed NameNode connection failed an intact full](bug-namenode-disconnect-fails-intact-backup.md)
 - [An adopted tenant had no standby after its failback](bug-no-standby-after-adopted-failback.md)
 - [Lowering VERSIONS under NEW_VERSION_BEHAVIOR left extra rows in copies](bug-nvb-lowered-versions.md)
 - [Under NEW_VERSION_BEHAVIOR, one request was applied twice](bug-nvb-put-and-delete-in-one-request.md)
 - [Under NEW_VERSION_BEHAVIOR, two row deletes in one request hid rows in copies](bug-nvb-two-family-deletes.md)
 - [An older repository copy repeated a finished failback](bug-older-repository-repeats-failback.md)
+- [An older repository undid holds, releases and revocations](bug-older-repository-reverts-controls.md)
 - [An older spool gave a recreated namespace a new id](bug-older-spool-changes-tenant-id.md)
 - [An older spool was reported as a loss of the repository](bug-older-spool-reports-repository-loss.md)
 - [An older spool made a revoked token valid](bug-older-spool-revives-revoked-token.md)
+- [A failback of a paused tenant waited instead of being refused](bug-paused-failback-waits.md)
 - [A resumed master logged an old truncation again](bug-paused-master-stale-ddl.md)
 - [A paused RegionServer confirmed a cut that it had lost](bug-paused-regionserver-corrupts-promoted-full.md)
 - [The pinned cap did not count the files of a cloned table](bug-pinned-cap-ignores-cloned-table.md)
@@ -103,6 +122,8 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A waiting promotion filled the day's audit directory](bug-promote-polling-fills-audit-directory.md)
 - [A promoted copy stayed read-only](bug-promoted-copy-stays-read-only.md)
 - [With one promoted tenant, a wrong remote clock expired other tenants' backups](bug-promoted-tenant-lifts-clock-bound.md)
+- [A promotion dropped the recorded retention](bug-promotion-drops-recorded-retention.md)
+- [A promotion enabled a stale table that its owner had disabled](bug-promotion-enables-disabled-table.md)
 - [A promoted copy had neither name of a renamed table](bug-promotion-loses-renamed-table.md)
 - [A promotion replaced the standby by an older backup](bug-promotion-replaces-newer-standby.md)
 - [A promotion omitted a restorable clone](bug-promotion-skips-restorable-table.md)
@@ -111,69 +132,93 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A queued full kept a small tenant from its re-baseline](bug-queued-full-blocks-rebaseline.md)
 - [A cut before a namespace drop restored without its quotas](bug-quotas-lost-before-drop.md)
 - [Raising a limit of a disabled table withdrew a chain](bug-raise-on-disabled-table-suspects-backups.md)
+- [A server that could read but not write the repository kept its tenants](bug-read-only-server-keeps-tenants.md)
 - [Setting `READONLY` during a full stopped the full and locked the table](bug-readonly-during-full-locks-table.md)
-- [A rebuilt, empty source erased the standby of `default`](bug-rebuilt-source-erases-default-standby.md)
+- [A rebuilt source erased the standby of `default`](bug-rebuilt-source-erases-default-standby.md)
 - [Recreating a namespace deleted its held standby](bug-recreated-namespace-erases-held-standby.md)
 - [A recreated tenant with an unfinished baseline was not adopted](bug-recreated-tenant-not-adopted.md)
 - [A tenant that was included late after a reinstall had no gap](bug-reinstall-late-inclusion-hides-gap.md)
 - [A tenant that was dropped between an uninstall and a reinstall could not be erased](bug-reinstall-strands-dropped-tenant.md)
 - [A rejected alert blocked all later ones](bug-rejected-alert-blocks-later-alerts.md)
+- [A loss of capture that only the remote site recorded sent no alert](bug-remote-capture-loss-sends-no-alert.md)
 - [A removal after a drop hid the next namespace of that name](bug-remove-after-drop-hides-successor.md)
 - [Removing a `keep-*` key deleted the kept fulls](bug-removed-keep-key-expires.md)
+- [`report` understated the worst age after a target was lowered](bug-report-understates-age.md)
 - [An outage of the repository sent no alert](bug-repository-outage-sends-no-alert.md)
+- [A version delete just before a compaction's commit lost a put](bug-reset-before-purge-commit.md)
 - [A restore by name returned a rebuilt source's empty table](bug-restore-by-name-after-rebuilt-source.md)
 - [A restore completed although another table had its target name](bug-restore-complete-without-its-table.md)
 - [A failed restore dropped tables that it had published](bug-restore-drops-published-tables.md)
+- [A restore published its tables and grants in a namespace that was taken while it ran](bug-restore-into-taken-namespace.md)
 - [Restored tables with coprocessors kept an attribute of the restore](bug-restored-table-keeps-clone-marker.md)
 - [Other tenants' restores hid a tenant's jobs](bug-restores-of-others-hide-a-tenants-jobs.md)
 - [A resumed restore wrote into another tenant's namespace](bug-resume-skips-tenant-check.md)
+- [A fenced RegionServer that created its WAL directory again counted as live](bug-resumed-regionserver-counts-as-live.md)
 - [A resumed server promoted a live tenant's standby](bug-resumed-server-promotes-standby.md)
 - [`keys retire` ignored running servers after the repository was emptied](bug-retire-ignores-server-after-empty-repository.md)
 - [A retirement during the creation of a tenant's key stalled that tenant](bug-retire-races-with-new-tenant-key.md)
 - [A raised limit blocked a revert](bug-revert-blocked-by-raised-limit.md)
 - [Increments inherited a revert's shortened TTL](bug-revert-cell-ttl-expires-later-writes.md)
+- [A revert's counts omitted an interrupted batch](bug-revert-counts-omit-batch.md)
+- [A revert took an earlier revert's writes for a client's](bug-revert-counts-own-writes-as-conflicts.md)
+- [One wide row or hot column failed a revert](bug-revert-fails-on-wide-row.md)
 - [A revert kept a cell TTL that the range had set](bug-revert-ignores-ttl-change.md)
+- [A revert lost a later put with an older timestamp](bug-revert-loses-backdated-later-put.md)
+- [A revert of a load at `Long.MAX_VALUE` deleted a later put](bug-revert-max-timestamp-deletes-later-put.md)
 - [A running revert brought back deleted rows](bug-revert-misses-compacted-delete.md)
 - [An old tombstone made a revert empty a column](bug-revert-nvb-old-tombstone.md)
 - [A running revert refilled a truncated table](bug-revert-refills-truncated-table.md)
 - [A revert made a writable table `READONLY`](bug-revert-sets-readonly-again.md)
 - [One frequently written column failed a revert](bug-revert-stalls-on-hot-column.md)
+- [An uncovered old version kept a revert from restoring its column](bug-revert-stops-at-uncovered-version.md)
 - [A revert refilled a column that a version delete had emptied](bug-revert-undoes-later-version-delete.md)
 - [A revert emptied columns after their TTL was raised](bug-revert-uses-old-ttl.md)
 - [Reverting one wide row stopped the server](bug-revert-wide-row-exhausts-heap.md)
 - [A cancelled revert wrote another batch](bug-revert-writes-after-cancel.md)
 - [A revert wrote a value that had been replaced](bug-revert-writes-replaced-value.md)
+- [A revert wrote to a namespace that was dropped and created again](bug-revert-writes-to-recreated-namespace.md)
 - [A revoked token became valid at the source](bug-revoked-token-created-late.md)
 - [A failback left the fence of a forgotten promotion](bug-rollback-leaves-source-fenced.md)
 - [A new configuration expired the backups of an intact repository](bug-runbook-init-expires-backups.md)
 - [A stalled S3 PUT stopped a tenant's backups](bug-s3-put-has-no-timeout.md)
 - [A second, wider revert left columns empty](bug-second-revert-restores-nothing.md)
+- [`seed export` needed an operator's token at the source](bug-seed-export-needs-operator-token.md)
 - [A server clock that was briefly ahead stopped scheduled fulls and drills](bug-server-clock-step-stops-fulls.md)
 - [A standby backlog of large cells exhausted the server's heap](bug-server-heap-large-cells.md)
 - [A server without the repository kept its tenants](bug-server-without-repository-keeps-tenants.md)
 - [Writes while HBase ran without the plugin were lost without a gap](bug-site-without-plugin-loses-writes.md)
 - [A slow proof of net changes restarted forever](bug-slow-proof-restarts-forever.md)
 - [An outage during a restore to the source blocked other restores](bug-source-outage-blocks-remote-restores.md)
+- [A rollback of the source's HDFS was noticed only by the next full](bug-source-rollback-undetected.md)
 - [A compaction after a split purged a tombstone without a marker](bug-split-compaction-purge-not-logged.md)
 - [A split during a scan brought back deleted rows at the source](bug-split-revives-compacted-file.md)
+- [An agent could start a step of an ended failback](bug-stale-agent-starts-ended-failback.md)
 - [A new owner declared intact backfill lost](bug-stale-backfill-watermark.md)
 - [An obsolete bulk load kept the budget for held files](bug-stale-load-holds-fill-wal-budget.md)
 - [A differential full kept the sequence ids of a table's former regions](bug-stale-tombstone-sequence-ids.md)
 - [One tenant whose capture stalled stopped every other full](bug-stalled-tenant-blocks-all-fulls.md)
+- [A reloaded standby table linked to MOB files that HBase's cleaner may archive](bug-standby-clone-links-mob-files.md)
 - [A version delete removed loaded cells with the greatest timestamp from the standby](bug-standby-drops-max-timestamp-cells.md)
+- [With 400 queued baselines, status lost the remote site](bug-status-fails-with-queued-baselines.md)
 - [A family with stripe compaction stalled the standby](bug-stripe-family-stalls-standby.md)
 - [A region that reopened without the plugin caused no gap](bug-table-attribute-unloads-plugin.md)
 - [A clone during a long full stopped the tenant's recovery point](bug-table-full-waits-for-running-full.md)
+- [A table with its own master key stopped its tenant's fulls](bug-table-master-key-blocks-fulls.md)
 - [A bulk load into a table named `sales２` stalled its RegionServer's tenants](bug-table-name-digit-stalls-server.md)
+- [A tenant's token could fill the remote HBase](bug-tenant-restores-unlimited.md)
 - [A tenant's token reported unprotected writes as protected](bug-tenant-token-healthy-after-promotion.md)
 - [A tenant's token saw exceptions and repository paths](bug-tenant-token-sees-exceptions.md)
+- [A token from a promotion restored old data after the failback](bug-tenant-token-stale-after-failback.md)
+- [A used-up read throttle stopped a promoted tenant's backups](bug-throttle-stops-promoted-backups.md)
 - [Two lost commit files deleted all of a tenant's backups](bug-two-lost-commits-delete-backups.md)
+- [`uninstall` missed a running agent of an earlier release](bug-uninstall-misses-older-agents.md)
 - [One unreadable snapshot stopped the pinned cap for all](bug-unreadable-snapshot-stops-pinned-cap.md)
 - [One cell of type `Maximum` gave a RegionServer's other tenants a gap](bug-untyped-cell-gives-all-tenants-a-gap.md)
 - [Chunks of release 0.2.0 could not be repaired](bug-upgrade-prevents-chunk-repair.md)
 - [A standby table of release 0.2.0 kept its row size limit](bug-upgraded-standby-keeps-size-limit.md)
 - [One table attribute aborted every RegionServer of the remote site](bug-user-coprocessors-abort-remote-hbase.md)
 - [An object that returned late broke `verify`](bug-verify-crashes-after-late-put-back.md)
+- [`verify` printed `ok` while damage remained](bug-verify-ignores-damage.md)
 - [A crashed verification blocked an erasure](bug-verify-pin-blocks-erase.md)
 - [Waiting requests for incrementals blocked the API](bug-waiting-requests-block-api.md)
 - [HBase's WAL replay brought back cells that backups lacked](bug-wal-replay-not-logged.md)
@@ -181,4 +226,5 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [An unacknowledged alert was forgotten](bug-webhook-drops-unacknowledged-alerts.md)
 - [One delete of 100,000 columns blocked its region for over 30 s](bug-wide-row-delete-blocks-region.md)
 - [A family with a ZSTD dictionary got no full](bug-zstd-dictionary-blocks-fulls.md)
+- [A family with a ZSTD dictionary could not be restored where the dictionary exists](bug-zstd-dictionary-blocks-restores.md)
 - [A family's ZSTD dictionary path aborted remote RegionServers](bug-zstd-dictionary-path-aborts-remote-hbase.md)

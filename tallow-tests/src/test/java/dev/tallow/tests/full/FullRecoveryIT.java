@@ -17,9 +17,11 @@ import java.util.stream.IntStream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fulls through crashes, an outage, a cancellation and DDL. */
 class FullRecoveryIT {
@@ -54,6 +56,24 @@ class FullRecoveryIT {
 
     await().atMost(TIMEOUT).until(() -> tenant.listEventTypes().contains("corruption_repaired"));
     tenant.assertRestores(full);
+  }
+
+  @Test
+  @ExpectedToFail(value = "the log has no splits", withExceptions = AssertionError.class)
+  void restoreHasASplitThatFollowsTheFull() throws Exception {
+    FullTestTenant tenant = new FullTestTenant(FIXTURE, "split_later");
+    TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
+    tenant.putRows(table, IntStream.range(0, 100), 100);
+    tenant.waitUntilBackedUp();
+    tenant.admin.split(table, new byte[] {'8'});
+    await().atMost(TIMEOUT).until(() -> tenant.admin.getRegions(table).size() == 2);
+    tenant.waitUntilBackedUp();
+
+    FIXTURE.runJson("restore", tenant.name, "--latest", "--to-namespace", "split_copy");
+
+    try (Admin remote = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      assertThat(remote.getRegions(TableName.valueOf("split_copy:t"))).hasSize(2);
+    }
   }
 
   @Test
