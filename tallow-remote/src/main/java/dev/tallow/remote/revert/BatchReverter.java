@@ -28,6 +28,9 @@ final class BatchReverter {
   private static final int MAX_WRITE_ATTEMPTS = 10;
   private static final long MAX_LOG_AGE_MILLIS = 1000;
 
+  /** For each version delete, the plugin may read the whole row while its region's writes wait. */
+  private static final int MAX_SLICE_TOMBSTONE_COUNT = 16;
+
   private final RevertContext context;
   private final RevertSpec spec;
   private final RevertTarget target;
@@ -146,11 +149,27 @@ final class BatchReverter {
         new ColumnPlanner.Bounds(
             spec.toTag(), rows.getLogEnd(), context.clock().millis(), table.maxCellBytes());
     TableSchema families = range.selectFamilies(earlierSchema, table.schema());
-    return Streams.zip(
-            histories.stream(),
-            current.stream(),
-            (history, row) -> ColumnPlanner.planRow(history, row, families, bounds))
-        .toList();
+    List<RowRevert> plans =
+        Streams.zip(
+                histories.stream(),
+                current.stream(),
+                (history, row) -> ColumnPlanner.planRow(history, row, families, bounds))
+            .toList();
+    for (int index = 0; index < plans.size(); index++) {
+      if (!rows.isWholeRow(indexes.get(index))) {
+        requireFewTombstones(plans.get(index));
+      }
+    }
+    return plans;
+  }
+
+  private static void requireFewTombstones(RowRevert slice) {
+    if (slice.tombstones().size() > MAX_SLICE_TOMBSTONE_COUNT) {
+      throw RowReader.refuseRow(
+          slice.row(),
+          "is too large for one write and needs over %d version deletes"
+              .formatted(MAX_SLICE_TOMBSTONE_COUNT));
+    }
   }
 
   /** Deletes the puts that a client's delete, truncation or drop preceded, by row index. */

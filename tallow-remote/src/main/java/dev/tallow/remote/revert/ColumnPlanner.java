@@ -269,7 +269,7 @@ final class ColumnPlanner {
       boolean isUndone =
           hasVersion(later.undonePuts(), put)
               ? !expectedContents.contains(getContent(put))
-              : hasVersion(history.revertedLog(), put);
+              : hasVersion(later.revertedWrites(), put);
       if (put.equals(visible.get(0)) || !isUndone) {
         deleted.remove(put.timestamp());
       }

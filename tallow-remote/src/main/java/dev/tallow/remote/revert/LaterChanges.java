@@ -16,7 +16,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
 /**
  * What one column's log after the reverted range means.
@@ -24,13 +23,18 @@ import java.util.stream.Stream;
  * <p>Another revert's write is no change of its own if that revert's range starts at or after this
  * one's. It only removes its range from the column's history.
  *
+ * @param revertedWrites the range's own log, without the versions that it only repeats
  * @param writes the puts and tombstones that stay, in commit order
  * @param undonePuts the puts of such reverts, and the puts that they undid
  * @param repeatedPuts the versions that the log has again without a write
  * @param isReverted whether reverts, one of them from an earlier time, have undone the whole range
  */
 record LaterChanges(
-    List<Cell> writes, List<Cell> undonePuts, List<Cell> repeatedPuts, boolean isReverted) {
+    List<Cell> revertedWrites,
+    List<Cell> writes,
+    List<Cell> undonePuts,
+    List<Cell> repeatedPuts,
+    boolean isReverted) {
 
   /** {@code revertTags} has the tags of the row's WAL entries, by the commit order of a cell. */
   static LaterChanges analyzeLog(
@@ -38,20 +42,18 @@ record LaterChanges(
       Map<Cell, RevertTag> revertTags,
       RevertTag range,
       boolean newVersionBehavior) {
-    NavigableMap<Cell, List<Cell>> entries = new TreeMap<>(Cell::compareCommitOrder);
-    column
-        .laterLog()
-        .forEach(cell -> entries.computeIfAbsent(cell, key -> new ArrayList<>()).add(cell));
     List<Cell> repeatedPuts = new ArrayList<>(column.uncovered());
     Map<Long, Set<ByteBuffer>> knownValues = new HashMap<>();
-    Stream.of(column.earlier(), column.revertedLog(), column.uncovered())
-        .forEach(cells -> addValues(cells, knownValues));
-    for (List<Cell> entry : entries.values()) {
-      Set<Cell> repeated = findRepeatedPuts(entry, knownValues, newVersionBehavior);
-      addValues(entry, knownValues);
-      repeatedPuts.addAll(repeated);
-      entry.removeIf(cell -> cell.type() == CellType.COLUMN_RESET || repeated.contains(cell));
-    }
+    addValues(column.earlier(), knownValues);
+    addValues(column.uncovered(), knownValues);
+    List<Cell> revertedWrites =
+        groupWrites(column.revertedLog(), knownValues, repeatedPuts, newVersionBehavior)
+            .values()
+            .stream()
+            .flatMap(List::stream)
+            .toList();
+    NavigableMap<Cell, List<Cell>> entries =
+        groupWrites(column.laterLog(), knownValues, repeatedPuts, newVersionBehavior);
 
     List<Cell> writes = new ArrayList<>();
     List<Cell> undonePuts = new ArrayList<>();
@@ -82,7 +84,24 @@ record LaterChanges(
     // A tombstone masks the puts of its own WAL entry.
     Comparator<Cell> commitOrder = Cell::compareCommitOrder;
     writes.sort(commitOrder.thenComparing(Tombstones::isTombstone));
-    return new LaterChanges(writes, undonePuts, repeatedPuts, isReverted);
+    return new LaterChanges(revertedWrites, writes, undonePuts, repeatedPuts, isReverted);
+  }
+
+  /** Groups {@code log} by WAL entry, and moves its repetitions to {@code repeatedPuts}. */
+  private static NavigableMap<Cell, List<Cell>> groupWrites(
+      List<Cell> log,
+      Map<Long, Set<ByteBuffer>> knownValues,
+      List<Cell> repeatedPuts,
+      boolean newVersionBehavior) {
+    NavigableMap<Cell, List<Cell>> entries = new TreeMap<>(Cell::compareCommitOrder);
+    log.forEach(cell -> entries.computeIfAbsent(cell, key -> new ArrayList<>()).add(cell));
+    for (List<Cell> entry : entries.values()) {
+      Set<Cell> repeated = findRepeatedPuts(entry, knownValues, newVersionBehavior);
+      addValues(entry, knownValues);
+      repeatedPuts.addAll(repeated);
+      entry.removeIf(cell -> cell.type() == CellType.COLUMN_RESET || repeated.contains(cell));
+    }
+    return entries;
   }
 
   /** Returns the puts of {@link #writes} that were not deleted again. */

@@ -127,14 +127,19 @@ final class RowReader implements Closeable {
     if (cell.type().isFamilyTombstone()) {
       familyTombstones.addCell(cell);
       if (familyTombstones.isFull()) {
-        throw new RefusedException(
-            "row %s has over %d deletes of one family in the log, which is a revert's limit; leave it out with --start-row and --stop-row"
-                .formatted(
-                    HexFormat.of().withPrefix("\\x").withUpperCase().formatHex(cell.row()),
-                    familyTombstones.list.size() - 1));
+        throw refuseRow(
+            cell.row(),
+            "has over %d deletes of one family in the log"
+                .formatted(familyTombstones.list.size() - 1));
       }
     }
     nextCell = Objects.requireNonNull(cursor).next();
+  }
+
+  static RefusedException refuseRow(byte[] row, String cause) {
+    return new RefusedException(
+        "row %s %s, which is a revert's limit; leave it out with --start-row and --stop-row"
+            .formatted(HexFormat.of().withPrefix("\\x").withUpperCase().formatHex(row), cause));
   }
 
   private static boolean isSameStore(Cell left, Cell right) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.ColumnResets;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
@@ -16,6 +17,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,6 +106,43 @@ class ColumnPlannerTest {
             OvertakenPuts.planDeletion(written, history, BOUNDS.logEnd(), SCHEMA, RANGE).columns())
         .hasSize(expectedCount)
         .allMatch(column -> column.deletedTimestamps().equals(Set.of(61L)));
+  }
+
+  @Test
+  void conflictKeepsAnOldVersionThatTheRangeOnlyUncovered() {
+    Cell reset =
+        new Cell(
+            NAME,
+            NAME,
+            NAME,
+            Long.MAX_VALUE,
+            CellType.COLUMN_RESET,
+            ColumnResets.encodeSurvivors(new long[] {30, 20, 10}),
+            Cell.EMPTY,
+            0,
+            0);
+    List<Cell> earlier = List.of(createPut(30, 3), createPut(20, 2));
+    Cell uncovered = createPut(10, 1);
+    List<Cell> reverted =
+        Stream.concat(
+                earlier.stream(),
+                Stream.of(
+                    reset,
+                    uncovered,
+                    createTombstone(CellType.DELETE_VERSION, 30),
+                    createTombstone(CellType.DELETE_VERSION, 20)))
+            .map(cell -> cell.withPosition(60, 1))
+            .toList();
+    Cell later = createPut(110, 4);
+    RowHistory history = createHistory(earlier, reverted, List.of(later.withPosition(110, 2)));
+    List<Cell> visible = List.of(later, uncovered);
+
+    RowRevert plan =
+        ColumnPlanner.planRow(
+            history, new RevertTarget.CurrentRow(visible, visible), SCHEMA, BOUNDS);
+
+    assertThat(plan.columns().get(0).outcome()).isEqualTo(ColumnRevert.Outcome.LATER_WRITE);
+    assertThat(plan.hasWrites()).isFalse();
   }
 
   @Test

@@ -178,6 +178,14 @@ class RevertRunnerTest {
   }
 
   @Test
+  void rowOverTheLimitIsRefusedIfItNeedsManyVersionDeletes() throws IOException {
+    long from = putColumns(200_100);
+    RevertSpec spec = submitJob(from, putColumns(17));
+
+    assertThat(runJob(spec).error()).contains("row \\x72", "over 16 version deletes");
+  }
+
+  @Test
   void columnWithLogOverTheLimitIsAConflictAndItsRowIsReverted() throws IOException {
     RevertSpec spec = submitJob(putColumns(3), deleteRow());
     for (int count = 0; count <= 200_000; count++) {
