@@ -58,10 +58,6 @@ public final class S3ObjectStore implements ObjectStore {
 
   /** Opens {@code s3://BUCKET/PREFIX} with the configured credentials, region and endpoint only. */
   public S3ObjectStore(URI uri, Settings settings) {
-    this(uri, settings, WRITE_TIMEOUT);
-  }
-
-  S3ObjectStore(URI uri, Settings settings, Duration writeTimeout) {
     Path credentialsFile = Path.of(settings.get(RepositorySettings.S3_CREDENTIALS_FILE));
     if (!Files.isReadable(credentialsFile)) {
       throw new ConfigException(
@@ -81,7 +77,7 @@ public final class S3ObjectStore implements ObjectStore {
                         .maxConnections(Integer.MAX_VALUE)
                         .expectContinueEnabled(false)
                         .build(),
-                    writeTimeout))
+                    WRITE_TIMEOUT))
             .credentialsProvider(new S3CredentialsFile(credentialsFile))
             // Expect: 100-continue would cost each upload a round trip.
             .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))

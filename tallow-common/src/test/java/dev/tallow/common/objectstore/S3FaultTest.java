@@ -19,7 +19,6 @@ import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -51,10 +50,10 @@ class S3FaultTest {
           }
         });
     server.start();
-    return connectStore(server.getAddress().getPort(), Duration.ofSeconds(30));
+    return connectStore(server.getAddress().getPort());
   }
 
-  private ObjectStore connectStore(int port, Duration writeTimeout) throws IOException {
+  private ObjectStore connectStore(int port) throws IOException {
     Path credentials =
         Files.writeString(
             directory.resolve("credentials"),
@@ -68,8 +67,7 @@ class S3FaultTest {
                 "repository.s3.region",
                 "us-east-1",
                 "repository.s3.credentials-file",
-                credentials.toString())),
-        writeTimeout);
+                credentials.toString())));
   }
 
   @AfterEach
@@ -180,7 +178,7 @@ class S3FaultTest {
   void uploadThatTheServerStopsReadingIsRetried() throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       listener.setSoTimeout(40_000);
-      ObjectStore store = connectStore(listener.getLocalPort(), Duration.ofSeconds(10));
+      ObjectStore store = connectStore(listener.getLocalPort());
       Thread upload = new Thread(new FutureTask<>(() -> store.create("part", new byte[32 << 20])));
       upload.setDaemon(true);
       upload.start();

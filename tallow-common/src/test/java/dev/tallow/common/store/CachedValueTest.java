@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.FileNotFoundException;
-import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -59,7 +58,7 @@ class CachedValueTest {
 
   @Test
   @Timeout(60)
-  void slowReloadDelaysNoCallerThatAcceptsThePreviousValue() throws IOException {
+  void slowReloadDelaysNoCallerThatAcceptsThePreviousValue() throws Exception {
     CachedValue<Integer> outdated =
         new CachedValue<>(
             InstantSource.system(),
@@ -78,7 +77,7 @@ class CachedValueTest {
 
     release.countDown();
     while (outdated.getOrPrevious(executor, Duration.ZERO) == 1) {
-      Thread.onSpinWait();
+      Thread.sleep(1);
     }
   }
 

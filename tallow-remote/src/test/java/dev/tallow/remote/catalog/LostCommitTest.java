@@ -37,8 +37,8 @@ class LostCommitTest {
   @Test
   void checkpointOfStoredFullsSurvivesTheLossOfBothCommits() throws IOException {
     long version = fixture.catalog.getVersion();
-    deleteCommit(version - 1);
-    deleteCommit(version);
+    deleteCommitAndCopy(version - 1);
+    deleteCommitAndCopy(version);
 
     for (int index = 0; index < 3; index++) {
       assertThat(openCatalog().refresh().backups()).isEqualTo(fulls);
@@ -49,8 +49,8 @@ class LostCommitTest {
   @Test
   void checkpointWithoutItsFullsIsAStrayInAnEmptiedRepository() throws IOException {
     long version = fixture.catalog.getVersion();
-    deleteCommit(version - 1);
-    deleteCommit(version);
+    deleteCommitAndCopy(version - 1);
+    deleteCommitAndCopy(version);
     deleteObject("fulls");
 
     assertThat(openCatalog().refresh()).isEqualTo(CatalogState.EMPTY);
@@ -79,7 +79,7 @@ class LostCommitTest {
     openCatalog().setHold(new Controls.Hold(1, "audit"));
     fixture.catalog.refresh();
 
-    deleteCommit(fixture.catalog.getVersion());
+    deleteCommitAndCopy(fixture.catalog.getVersion());
 
     assertThat(openCatalog().refresh().controls().hold()).isNotNull();
   }
@@ -156,6 +156,11 @@ class LostCommitTest {
   private TenantRepository openCatalog() {
     return new Repository(Storages.open(fixture.storage.objects(), fixture.clock), fixture.clock)
         .open(TENANT);
+  }
+
+  private void deleteCommitAndCopy(long version) throws IOException {
+    deleteCommit(version);
+    deleteObject("catalog/%016d.copy".formatted(version));
   }
 
   private void deleteCommit(long version) throws IOException {

@@ -26,6 +26,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class StepHeapTest {
@@ -39,6 +40,7 @@ class StepHeapTest {
   @TempDir private Path directory;
 
   @Test
+  @Timeout(300)
   void onlyALargeRangeWaitsForTheServersHeapBudget() throws Exception {
     TableStep large = createStep("large", 10_000_000);
     FutureTask<?> task = new FutureTask<>(() -> large.applyRange(null));

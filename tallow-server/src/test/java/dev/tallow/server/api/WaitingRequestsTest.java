@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -63,8 +64,8 @@ class WaitingRequestsTest {
       List<CompletableFuture<HttpResponse<String>>> responses = new ArrayList<>();
       for (int index = 0; index < REQUEST_COUNT; index++) {
         responses.add(sendRequest(server, "POST", BACKUPS_PATH, "{\"type\":\"incremental\"}"));
-        handlerCalls.acquire();
       }
+      handlerCalls.acquire(REQUEST_COUNT);
 
       assertOtherRequestsSucceed(server);
       assertThat(responses).noneMatch(CompletableFuture::isDone);
@@ -97,7 +98,8 @@ class WaitingRequestsTest {
   }
 
   private void assertOtherRequestsSucceed(ApiServer server) throws Exception {
-    assertThat(sendRequest(server, "GET", "/v1/health", "").get().statusCode()).isEqualTo(200);
+    assertThat(sendRequest(server, "GET", "/v1/health", "").get(3, TimeUnit.SECONDS).statusCode())
+        .isEqualTo(200);
     assertThat(sendRequest(server, "POST", BACKUPS_PATH, "{\"type\":\"full\"}").get().statusCode())
         .isEqualTo(200);
   }

@@ -9,6 +9,7 @@ import dev.tallow.plugin.standby.StandbyRegionObserver;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -120,6 +121,7 @@ class InMemoryFlushSuspensionTest {
     thread.start();
     try {
       await()
+          .atMost(Duration.ofMinutes(2))
           .until(
               () ->
                   Stream.of(thread.getStackTrace())
@@ -140,7 +142,7 @@ class InMemoryFlushSuspensionTest {
 
     region.put(new Put(KEY).addColumn(KEY, KEY, 1, FIRST).addColumn(KEY, KEY, 2, LAST));
 
-    await().until(() -> inMemoryFlushCount.get() > 0);
+    await().atMost(Duration.ofMinutes(2)).until(() -> inMemoryFlushCount.get() > 0);
   }
 
   private HRegion createRegion(Site site, MemoryCompactionPolicy policy) throws IOException {

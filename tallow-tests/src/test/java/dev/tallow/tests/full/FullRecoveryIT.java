@@ -1,5 +1,6 @@
 package dev.tallow.tests.full;
 
+import static com.google.common.base.Preconditions.checkState;
 import static dev.tallow.tests.full.FullTestTenant.FAMILY;
 import static dev.tallow.tests.full.FullTestTenant.TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -69,8 +70,10 @@ class FullRecoveryIT {
     await().atMost(TIMEOUT).until(() -> tenant.admin.getRegions(table).size() == 2);
     tenant.waitUntilBackedUp();
 
-    FIXTURE.runJson("restore", tenant.name, "--latest", "--to-namespace", "split_copy");
+    var restore =
+        FIXTURE.runCommand("restore", tenant.name, "--latest", "--to-namespace", "split_copy");
 
+    checkState(restore.exitCode() == 0, "the restore failed: %s", restore);
     try (Admin remote = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
       assertThat(remote.getRegions(TableName.valueOf("split_copy:t"))).hasSize(2);
     }

@@ -156,15 +156,29 @@ class RestoreFaultTest {
     assertThatThrownBy(() -> submitRestore(RestoreRequest.Site.REMOTE))
         .hasMessage("the response is lost");
 
-    assertThat(
-            context
-                .catalog()
-                .open(context.catalog().findTenant("acme").orElseThrow())
-                .refresh()
-                .garbage()
-                .pins())
-        .isEmpty();
+    assertThat(countPins()).isZero();
     assertThat(restores.listJobs()).noneMatch(job -> job.state() == RestoreStatus.State.RUNNING);
+  }
+
+  @Test
+  void jobWhoseActivationIsNeverConfirmedKeepsItsPinUntilItCompletes() throws IOException {
+    failsAfterWrite = name -> name.contains("restores/active/");
+
+    assertThatThrownBy(() -> submitRestore(RestoreRequest.Site.REMOTE))
+        .hasMessage("the response is lost");
+    assertThat(countPins()).isOne();
+
+    failsAfterWrite = name -> false;
+    runJobs(context);
+    assertThat(restores.listJobs())
+        .extracting(RestoreStatus::state)
+        .containsExactly(RestoreStatus.State.COMPLETE);
+    assertThat(countPins()).isZero();
+  }
+
+  private int countPins() throws IOException {
+    var catalog = context.catalog().open(context.catalog().findTenant("acme").orElseThrow());
+    return catalog.refresh().garbage().pins().size();
   }
 
   @Test
