@@ -34,8 +34,7 @@ final class RegionCursor implements CellCursor {
 
   /** HBase's order of a store's files. Among equal cells, the one in the last file wins. */
   private static final Comparator<FileScan> FILE_ORDER =
-      Comparator.comparingLong(
-              (FileScan scan) -> scan.file.getMaxSequenceId() + (scan.entry.isTopHalf() ? 1 : 0))
+      Comparator.comparingLong(FileScan::getSequenceId)
           .thenComparingLong(scan -> -scan.file.getReader().length())
           .thenComparingLong(scan -> scan.file.getBulkLoadTimestamp().orElse(Long.MAX_VALUE))
           .thenComparing(scan -> scan.entry.name());
@@ -63,6 +62,12 @@ final class RegionCursor implements CellCursor {
       this.file = file;
       this.scanner = scanner;
       this.keys = keys;
+    }
+
+    /** HBase adds one for a top reference, unless the file was loaded without a sequence id. */
+    long getSequenceId() {
+      long sequenceId = file.getMaxSequenceId();
+      return entry.isTopHalf() && sequenceId >= 0 ? sequenceId + 1 : sequenceId;
     }
 
     boolean seekStart() throws IOException {

@@ -21,6 +21,7 @@ import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.io.Reference;
 import org.apache.hadoop.hbase.io.compress.Compression;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -77,6 +78,29 @@ class RegionCursorTest {
     region.bulkLoadHFiles(request, true, null);
     List<String> expected = LocalFiles.scanCells(region, new Scan());
     assertThat(readSnapshot()).hasSize(8).isEqualTo(expected);
+  }
+
+  @Test
+  void topReferenceToAFileWithoutASequenceIdKeepsItsOrder() throws IOException {
+    List<Pair<byte[], String>> request = new ArrayList<>();
+    for (String value : List.of("the larger file loses", "wins")) {
+      KeyValue cell = new KeyValue(FAMILY, FAMILY, FAMILY, 1, Bytes.toBytes(value));
+      request.add(writeFile("file" + request.size(), List.of(cell)));
+    }
+    Path larger = region.bulkLoadHFiles(request, false, null).get(FAMILY).get(0);
+    region.close();
+    // A split gives a daughter references to some files, and links to the others.
+    String parent = "a".repeat(32);
+    Path store = new Path(region.getRegionFileSystem().getTableDir(), parent + "/f");
+    region.getFilesystem().mkdirs(store);
+    region.getFilesystem().rename(larger, new Path(store, larger.getName()));
+    Reference.createTopReference(Bytes.toBytes("a"))
+        .write(region.getFilesystem(), larger.suffix("." + parent));
+    region = HRegion.openHRegion(region, null);
+
+    assertThat(region.getStore(FAMILY).hasReferences()).isTrue();
+    List<String> expected = LocalFiles.scanCells(region, new Scan());
+    assertThat(readSnapshot()).containsExactly("f/f:f/1=wins").isEqualTo(expected);
   }
 
   @Test
