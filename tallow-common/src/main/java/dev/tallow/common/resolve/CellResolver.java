@@ -32,6 +32,7 @@ public final class CellResolver implements CellCursor {
   private final @Nullable Predicate<Cell> scope;
   private final Map<byte[], FamilyResolver> resolvers = new TreeMap<>(Arrays::compareUnsigned);
   private final @Nullable MaskedCells maskedCells;
+  private final List<Purge> laterPurges;
   private @Nullable FamilyResolver resolver;
   private @Nullable Cell columnStart;
   private @Nullable Cell reset;
@@ -51,13 +52,18 @@ public final class CellResolver implements CellCursor {
     }
   }
 
-  /** Cells outside {@code scope} pass through; null includes every cell. */
-  public CellResolver(CellCursor input, Rules rules, @Nullable Predicate<Cell> scope) {
+  /**
+   * Cells outside {@code scope} pass through; null includes every cell. So do the {@link
+   * MaskedCells} that one of {@code laterPurges}, which follow the end of {@code rules}, unmasks.
+   */
+  public CellResolver(
+      CellCursor input, Rules rules, @Nullable Predicate<Cell> scope, List<Purge> laterPurges) {
+    this.laterPurges = laterPurges;
     this.scope = scope;
     this.input = input;
     this.rules = rules;
     this.maskedCells =
-        rules.endTime() == SNAPSHOT_END_TIME
+        rules.endTime() == SNAPSHOT_END_TIME || !laterPurges.isEmpty()
             ? new MaskedCells(rules.schema(), rules.ttlTime())
             : null;
     for (TableSchema.Family family : rules.schema().families()) {
@@ -79,7 +85,7 @@ public final class CellResolver implements CellCursor {
   }
 
   private static CellCursor resolveAll(CellCursor raw, Rules rules) {
-    CellCursor cells = new CellResolver(raw, rules, null);
+    CellCursor cells = new CellResolver(raw, rules, null, List.of());
     return rules.schema().families().stream().anyMatch(LayeredHistory::hasLayers)
         ? new LayeredHistory(cells, rules.schema())
         : cells;
@@ -117,7 +123,8 @@ public final class CellResolver implements CellCursor {
             new CellResolver(
                 raw,
                 new Rules(TableSchema.ofFamily(family), List.of(), ttlTime, Long.MAX_VALUE),
-                null);
+                null,
+                List.of());
     CellResolver before = factory.apply(change.before());
     CellResolver after = factory.apply(change.after());
     return CellCursors.filter(
@@ -136,9 +143,11 @@ public final class CellResolver implements CellCursor {
         return cell;
       }
       boolean canonical = accept(cell);
-      if (maskedCells != null && (canonical || maskedCells.outlivesTombstones(cell))) {
+      if (maskedCells != null && (canonical || isRetained(maskedCells, cell))) {
         maskedCells.trackCell(cell);
-        return canonical ? cell : MaskedCells.markCell(cell);
+        return canonical || rules.endTime() != SNAPSHOT_END_TIME
+            ? cell
+            : MaskedCells.markCell(cell);
       }
       if (canonical) {
         return rules.endTime() == Long.MAX_VALUE && !(resolver instanceof KeptDeletesResolver)
@@ -147,6 +156,12 @@ public final class CellResolver implements CellCursor {
       }
     }
     return null;
+  }
+
+  private boolean isRetained(MaskedCells masked, Cell cell) {
+    return masked.outlivesTombstones(cell)
+        && (rules.endTime() == SNAPSHOT_END_TIME
+            || laterPurges.stream().anyMatch(purge -> masked.isUnmaskedBy(purge, cell)));
   }
 
   /** Returns the canonical form of a cell that {@link #resolveKeepingPositions} returned. */

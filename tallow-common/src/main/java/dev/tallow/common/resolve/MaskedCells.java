@@ -2,7 +2,9 @@ package dev.tallow.common.resolve;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +72,16 @@ public final class MaskedCells {
         && cell.sequenceId() > sequenceId
         && (previous == null || Cell.compareKeys(previous, cell) != 0)
         && schema.findFamily(cell.family()).filter(family -> canUncover(family, cell)).isPresent();
+  }
+
+  /** Whether the compaction read every tombstone that masks or covers {@code cell}, and not it. */
+  boolean isUnmaskedBy(Purge purge, Cell cell) {
+    Operation.PurgeTombstones operation = purge.operation();
+    return cell.type() != CellType.COLUMN_RESET
+        && !purge.covers(cell)
+        && findLastTombstone(cell) <= operation.maxSequenceId()
+        && Arrays.equals(operation.family(), cell.family())
+        && operation.range().contains(cell.row());
   }
 
   /** KEEP_DELETED_CELLS has no purges, and the MOB file of an expired put may be deleted. */

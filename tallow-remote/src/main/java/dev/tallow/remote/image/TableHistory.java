@@ -164,23 +164,23 @@ final class TableHistory {
         var rules =
             new CellResolver.Rules(
                 change.schema(),
-                listPurges(change.purgeCount(), range),
+                selectPurges(purges.subList(0, change.purgeCount()), range),
                 changeTtlTime,
                 change.time());
-        cells = new CellResolver(cells, rules, store == null ? null : store::contains);
+        // A compaction that began before the change can commit after it.
+        List<Purge> laterPurges =
+            selectPurges(purges.subList(change.purgeCount(), purges.size()), range);
+        cells = new CellResolver(cells, rules, store == null ? null : store::contains, laterPurges);
       }
     }
     return CellResolver.resolve(cells, finalSchema, listPurges(range), ttlTime);
   }
 
   List<Purge> listPurges(KeyRange range) {
-    return listPurges(purges.size(), range);
+    return selectPurges(purges, range);
   }
 
-  private List<Purge> listPurges(int count, KeyRange range) {
-    return purges.stream()
-        .limit(count)
-        .filter(purge -> purge.operation().range().overlaps(range))
-        .toList();
+  private static List<Purge> selectPurges(List<Purge> candidates, KeyRange range) {
+    return candidates.stream().filter(purge -> purge.operation().range().overlaps(range)).toList();
   }
 }

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
@@ -81,6 +82,28 @@ class TenantImageTest {
     chain.appendCells("t", List.of(createCell("a", "f", 3, 2)));
 
     assertThat(readLatest()).containsExactly("a/f/3", "a/f/2");
+  }
+
+  @Test
+  void compactionThatCommitsAfterAChangeOfRulesUnmasksAnEarlierPut() throws IOException {
+    storeFull(0, 0, List.of(), createCell("a", "f", 1, 0));
+    Cell tombstone =
+        new Cell(
+            toBytes("b"),
+            toBytes("f"),
+            Cell.EMPTY,
+            9,
+            CellType.DELETE_FAMILY,
+            Cell.EMPTY,
+            Cell.EMPTY,
+            0,
+            1);
+    chain.appendCells("t", List.of(tombstone, createCell("b", "f", 2, 2)));
+    chain.appendCells("t", List.of(createCell("b", "f", 3, 3)));
+    chain.appendOperation(new Operation.AlterTable(createSchema(3, "f", "g")));
+    chain.appendOperation(new Operation.PurgeTombstones("t", KeyRange.ALL, toBytes("f"), 2));
+
+    assertThat(readLatest()).containsExactly("a/f/1", "b/f/3");
   }
 
   @Test
