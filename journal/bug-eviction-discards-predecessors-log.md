@@ -5,4 +5,4 @@
 - **Cause:** All ids of a name share one queue, and an eviction replaced all of it.
 - **Fix:** A command, an exclusion or a failback evicts only the current id's segments and backfills. The cap and damage still evict the whole queue.
 - **Cost:** The predecessor's log stays in the spool, under the cap, until it is shipped.
-- **Test:** `PredecessorLogTest`.
+- **Test:** `PredecessorLogTest`. It failed with the fix disabled.

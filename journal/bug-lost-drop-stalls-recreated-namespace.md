@@ -5,4 +5,4 @@
 - **Cause:** A shard's commit removed the drop after the rollback. The successor's id was not yet recorded outside the spool, so nothing at the source showed that the id had ended. A changed directory id cannot show it, because a move of HBase's root directory changes that too.
 - **Fix:** A receipt says that the tenant's log has ended with a drop. If it refuses log for that reason, one commit turns the queue into a gap and ends the id. The namespace then gets a new id and a baseline.
 - **Cost:** One optional byte in the receipt, which older agents ignore. A namespace without any change after the rollback's gap keeps the dropped id until its first one.
-- **Test:** `LogShippingTest.idThatTheRemoteSiteKnowsAsDroppedEndsAtTheSource`.
+- **Test:** `LogShippingTest.idThatTheRemoteSiteKnowsAsDroppedEndsAtTheSource`. It failed with the fix disabled. Seed 68 passes with this fix alone on the commit at which it failed.

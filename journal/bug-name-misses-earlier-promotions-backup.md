@@ -5,4 +5,4 @@
 - **Cause:** `Restores.selectTenant` accepted only the name's current id, its origin and its own branches.
 - **Fix:** It accepts every id that promotions and failbacks connect to the current one. An earlier customer of the name is not among them.
 - **Cost:** None.
-- **Test:** `LineageTest.nameRestoresTheFullOfAnEarlierPromotion` and `nameRestoresEarlierFullsAfterAFailbackToARebuiltSource`.
+- **Test:** `LineageTest.nameRestoresTheFullOfAnEarlierPromotion` and `nameRestoresEarlierFullsAfterAFailbackToARebuiltSource`. Both failed with the fix disabled.

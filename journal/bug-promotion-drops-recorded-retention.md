@@ -5,4 +5,4 @@
 - **Cause:** `Branches.createBranch` copied the origin's hold, but not its `Conditions.retentionTexts`. The id of a rebuilt source lacked them too.
 - **Fix:** A branch inherits its origin's recorded keys, and a rebuilt source inherits the branch's during the failback.
 - **Cost:** None.
-- **Test:** `LineageTest.fullsOfAPromotedCopyStayForTheRecordedRetention` and `rebuiltSourceInheritsTheRecordedRetention`.
+- **Test:** `LineageTest.fullsOfAPromotedCopyStayForTheRecordedRetention` and `rebuiltSourceInheritsTheRecordedRetention`. Both failed with the fix disabled.

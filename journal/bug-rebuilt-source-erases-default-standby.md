@@ -6,4 +6,4 @@
 - **Fix:** A new id replaces such a copy only after a failback or a `release`. A promotion by name takes that copy while the new id has no table, and is refused as ambiguous afterwards.
 - **Cost:** The new id has no standby meanwhile. That also applies to a recreated namespace whose drop was not logged.
 - **Test:** `StandbyProtectionTest.emptyNamespaceOfARebuiltSourceLeavesTheCopyToBePromoted` and `tableOfARebuiltSourceReplacesTheCopyOnlyAfterARelease`. Both failed without the fix.
-- **The tester's script:** passed when only empty namespaces were covered; not rerun since.
+- **The tester's script:** passes.
