@@ -13,6 +13,6 @@ Found by an independent tester (a model). After the source's disks returned to a
 
 **Cost.** One more operation per tenant and master start, a new type in format 4. One read of the previous manifest per full.
 
-**Not covered.** A namespace that was created or dropped after the copy stalls, which `status` reports. If the repository's log has a gap at the time of the copy, detection needs a master whose clock is past the end of that log.
+**Not covered.** By reading, a namespace that was created after the copy stalls, and one that was dropped gets a new id. Neither was run. If the repository's log has a gap at the time of the copy, detection needs a master whose clock is past the end of that log.
 
 **Test.** `SourceRollbackTest`, `TenantShipperTest`, `PluginFaultIT.continuesTheJournalAfterAMasterCrash` and `FullSimulationTest.aWholeTableThatTheLogLacksIsReported`. The original reproduction passes on a cluster. A trial of the simulation with 24,000 added starts of the master had no false gap.

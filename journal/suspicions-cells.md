@@ -15,4 +15,4 @@
 
 `RestoreDifferentialIT` had open scanners, several mutations in one request, a second full and one lowered limit. It now also lowers limits under
 both rules, turns MOB off and on, writes the same backdated puts to a promoted copy and to a clone of the source, and continues after a failback.
-It takes about 280 s. Seed 1 found the cached answer in bug-mob-disabled-with-references.md, so the test now turns MOB off in the last MOB family. It then passed.
+It takes about 280 s. Seed 1 found the cached answer in bug-mob-disabled-with-references.md, so the test now turns MOB off in the last MOB family. Seeds 1 to 3 then passed.
