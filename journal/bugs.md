@@ -8,11 +8,13 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A copy that is promoted with --keep-copy keeps purged tombstones](bug-keep-copy-keeps-purged-tombstones.md)
 - [A table name with a digit outside ASCII fails its tenant's fulls](bug-non-ascii-digit-fails-fulls.md)
 - [A restore lacks the splits after the newest full](bug-restore-ignores-splits.md)
+- [Reverts of two adjacent ranges leave a repeated delete](bug-revert-of-earlier-range-misses-repeated-change.md)
 
 ## Fixed
 
 - [An agent clock that was briefly ahead shifted all later commit times](bug-agent-clock-step-persists.md)
 - [An agent without a link kept its tenants](bug-agent-without-link-keeps-tenants.md)
+- [An alter during a compaction made the chain lose an unmasked put](bug-alter-during-compaction-loses-put.md)
 - [Copies stayed wrong after an alter that did not reopen regions](bug-alter-without-reopen-corrupts-copies.md)
 - [The audit log omitted a padded request's parameters](bug-audit-omits-padded-request.md)
 - [A family name that is not UTF-8 aborted remote RegionServers](bug-binary-family-aborts-remote-replay.md)
@@ -63,6 +65,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Raising the limits of a family named `c++` stalled every tenant](bug-family-name-plus-stalls-all.md)
 - [A flush during a compaction dropped a put that copies then unmasked](bug-flush-drops-masked-version.md)
 - [A full just before a compaction's commit kept its purged tombstones](bug-full-keeps-purged-tombstones.md)
+- [A full of a split region chose another value among equal loaded keys](bug-full-misorders-split-loads.md)
 - [A full restored a loaded put that a compaction had dropped](bug-full-replays-purged-load.md)
 - [A full repository refused restores](bug-full-repository-refuses-restores.md)
 - [A full's snapshot counted against the tenant's space quota](bug-full-snapshot-exceeds-space-quota.md)
@@ -96,6 +99,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A master that died while it took over gave every tenant a false gap](bug-master-dies-before-plugin-gaps-all.md)
 - [A master failover released WALs that were held within the cap](bug-master-failover-releases-held-wals.md)
 - [DDL under a master without the plugin was lost without a gap](bug-master-without-plugin-loses-ddl.md)
+- [With in-memory compaction, two updates of a cell in one batch made copies differ from the source](bug-memstore-compaction-equal-keys.md)
 - [A missing mount looked like an emptied repository](bug-missing-mount-starts-empty-repository.md)
 - [A mistyped number blocked the standby after its correction](bug-mistyped-attribute-blocks-standby.md)
 - [Turning MOB off without a compaction made the copies differ from the source](bug-mob-disabled-with-references.md)
@@ -113,6 +117,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [An older spool gave a recreated namespace a new id](bug-older-spool-changes-tenant-id.md)
 - [An older spool was reported as a loss of the repository](bug-older-spool-reports-repository-loss.md)
 - [An older spool made a revoked token valid](bug-older-spool-revives-revoked-token.md)
+- [A pin without a holder blocked an erasure](bug-orphaned-pin-blocks-erase.md)
 - [A failback of a paused tenant waited instead of being refused](bug-paused-failback-waits.md)
 - [A resumed master logged an old truncation again](bug-paused-master-stale-ddl.md)
 - [A paused RegionServer confirmed a cut that it had lost](bug-paused-regionserver-corrupts-promoted-full.md)
@@ -161,7 +166,8 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Increments inherited a revert's shortened TTL](bug-revert-cell-ttl-expires-later-writes.md)
 - [A revert's counts omitted an interrupted batch](bug-revert-counts-omit-batch.md)
 - [A revert took an earlier revert's writes for a client's](bug-revert-counts-own-writes-as-conflicts.md)
-- [One wide row or hot column failed a revert](bug-revert-fails-on-wide-row.md)
+- [A revert deleted an old version that its range had only uncovered](bug-revert-deletes-uncovered-version.md)
+- [One wide row or hot column failed a revert (partly open)](bug-revert-fails-on-wide-row.md)
 - [A revert kept a cell TTL that the range had set](bug-revert-ignores-ttl-change.md)
 - [A revert lost a later put with an older timestamp](bug-revert-loses-backdated-later-put.md)
 - [A revert of a load at `Long.MAX_VALUE` deleted a later put](bug-revert-max-timestamp-deletes-later-put.md)
@@ -212,6 +218,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A used-up read throttle stopped a promoted tenant's backups](bug-throttle-stops-promoted-backups.md)
 - [Two lost commit files deleted all of a tenant's backups](bug-two-lost-commits-delete-backups.md)
 - [`uninstall` missed a running agent of an earlier release](bug-uninstall-misses-older-agents.md)
+- [A reinstall left no gap if the earlier plugin kept no counters](bug-uninstall-without-counters-leaves-no-gap.md)
 - [One unreadable snapshot stopped the pinned cap for all](bug-unreadable-snapshot-stops-pinned-cap.md)
 - [One cell of type `Maximum` gave a RegionServer's other tenants a gap](bug-untyped-cell-gives-all-tenants-a-gap.md)
 - [Chunks of release 0.2.0 could not be repaired](bug-upgrade-prevents-chunk-repair.md)

@@ -10,13 +10,15 @@ import org.apache.hadoop.hbase.regionserver.StoreUtils;
 
 /**
  * The attributes that a reader needs and an HFile lacks: a ZSTD dictionary's path, other options of
- * codecs, and the names of master keys.
+ * codecs, and the key store and names of master keys. A key provider's class is never taken from a
+ * table.
  */
 public final class CodecOptions {
   public static final String DICTIONARY_KEY = "hbase.io.compress.zstd.dictionary";
 
   private static final Pattern KEYS =
-      Pattern.compile("hbase\\.(io\\.compress|crypto\\.master)\\..*");
+      Pattern.compile(
+          "hbase\\.(io\\.compress\\..*|crypto\\.(master\\..*|keyprovider\\.parameters))");
 
   private CodecOptions() {}
 

@@ -28,6 +28,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs whole jobs on a repository, with faults at exact steps. */
 class RevertRunnerTest {
@@ -93,6 +94,21 @@ class RevertRunnerTest {
 
     assertThat(runJob(spec).error()).contains("namespace acme was dropped");
     assertThat(source.puts).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a revert that wrote nothing to a column leaves no trace in it",
+      withExceptions = AssertionError.class)
+  void revertsOfAdjacentRangesUndoARepeatedDelete() throws IOException {
+    long start = putColumns(1);
+    long middle = deleteRow();
+    long end = deleteRow();
+
+    runJob(submitJob(middle, end));
+    runJob(submitJob(start, middle));
+
+    assertThat(source.puts).hasSize(1);
   }
 
   @Test
