@@ -77,17 +77,22 @@ public final class NamespaceSettingsConverter {
    */
   public static List<String> apply(
       Connection connection, String namespace, NamespaceSettings settings) throws IOException {
-    Map<String, String> tableNames = new HashMap<>();
     try (Admin admin = connection.getAdmin()) {
       setProperties(admin, namespace, settings.properties());
-      for (TableName table : NamespaceTables.listNames(admin, namespace)) {
-        tableNames.put(table.getQualifierAsString(), table.getQualifierAsString());
-      }
       if (hasAuthorization(admin)) {
         revokeOtherGrants(admin, namespace, parseGrants(settings.permissions()));
       }
-      return applyQuotasAndGrants(admin, settings, new Target(namespace, tableNames, true));
+      return applyQuotasAndGrants(admin, settings, createTarget(admin, namespace));
     }
+  }
+
+  /** Returns the target that consists of {@code namespace} and its existing tables. */
+  static Target createTarget(Admin admin, String namespace) throws IOException {
+    Map<String, String> tableNames = new HashMap<>();
+    for (TableName table : NamespaceTables.listNames(admin, namespace)) {
+      tableNames.put(table.getQualifierAsString(), table.getQualifierAsString());
+    }
+    return new Target(namespace, tableNames, true);
   }
 
   /** Creates or modifies {@code namespace}, so that it has exactly {@code properties}. */
@@ -100,16 +105,18 @@ public final class NamespaceSettingsConverter {
   }
 
   /**
-   * Takes from {@code original} the kinds of setting that the cluster of {@code copy} cannot hold.
+   * Takes the kinds of setting that the cluster of {@code copy} cannot hold from its deferred
+   * settings, or else from {@code original}.
    */
   public static NamespaceSettings addUnsupported(
       Connection connection, NamespaceSettings copy, NamespaceSettings original)
       throws IOException {
     try (Admin admin = connection.getAdmin()) {
+      NamespaceSettings deferred = DeferredSettings.extractSettings(copy.properties(), original);
       return new NamespaceSettings(
-          copy.properties(),
-          (hasQuotas(admin) ? copy : original).quotas(),
-          (hasAuthorization(admin) ? copy : original).permissions());
+          deferred.properties(),
+          (hasQuotas(admin) ? copy : deferred).quotas(),
+          (hasAuthorization(admin) ? copy : deferred).permissions());
     }
   }
 

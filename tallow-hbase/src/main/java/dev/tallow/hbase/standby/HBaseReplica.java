@@ -7,6 +7,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.hbase.DeferredSettings;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.NamespaceTables;
@@ -169,7 +170,11 @@ final class HBaseReplica implements StandbyReplica {
     removeQuotas();
     Map<String, String> properties =
         new NamespaceAdapter(site.getConnection()).adaptForLoading(settings.properties());
-    applySettings(new NamespaceSettings(properties, Cell.EMPTY, settings.permissions()), fence);
+    try (Admin admin = openAdmin()) {
+      NamespaceSettings adapted =
+          new NamespaceSettings(properties, settings.quotas(), settings.permissions());
+      applySettings(DeferredSettings.deferSettings(admin, adapted), fence);
+    }
   }
 
   /** A copy that was promoted before has the tenant's quotas. */
@@ -447,16 +452,12 @@ final class HBaseReplica implements StandbyReplica {
   public void promote(@Nullable NamespaceSettings settings) throws IOException {
     try (Admin admin = openAdmin()) {
       adaptTables(admin, TableAdapter.Purpose.REMOTE_SERVING);
+      if (settings != null) {
+        applySettings(settings);
+      }
       Map<String, String> properties =
           new NamespaceAdapter(site.getConnection())
-              .adaptForServing(
-                  settings == null
-                      ? admin.getNamespaceDescriptor(namespace).getConfiguration()
-                      : settings.properties());
-      if (settings != null) {
-        applySettings(
-            new NamespaceSettings(properties, settings.quotas(), settings.permissions()), fence);
-      }
+              .adaptForServing(DeferredSettings.applyQuotas(admin, namespace));
       writePromotedFence(
           admin, NamespaceDescriptor.create(namespace).addConfiguration(properties).build());
     }

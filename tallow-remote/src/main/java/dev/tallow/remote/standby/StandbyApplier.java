@@ -304,7 +304,9 @@ public final class StandbyApplier implements Closeable {
     } catch (PinnedImage.UnavailableException | CorruptObjectException | FileNotFoundException e) {
       LoggerFactory.getLogger(StandbyApplier.class)
           .warn(
-              "tenant {} is promoted without its quotas: {}", catalog.getTenant(), e.getMessage());
+              "tenant {} is promoted with the settings that its standby has stored: {}",
+              catalog.getTenant(),
+              e.getMessage());
     }
     StandbyState.Replica content = standby.replica().withPartialTable(null);
     copy.commitProgress(standby.phase(), cut, cut, content);

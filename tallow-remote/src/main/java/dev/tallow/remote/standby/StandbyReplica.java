@@ -102,6 +102,6 @@ public interface StandbyReplica extends Closeable {
    */
   void advanceMark(long expectedTime, long time) throws IOException;
 
-  /** Makes the namespace an ordinary, writable one, with {@code settings} if they are known. */
+  /** Makes the namespace writable, with {@code settings}, or else those that were applied last. */
   void promote(@Nullable NamespaceSettings settings) throws IOException;
 }

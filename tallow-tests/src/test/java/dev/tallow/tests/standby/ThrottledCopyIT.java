@@ -7,15 +7,18 @@ import static org.awaitility.Awaitility.await;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.failover.PromotedCopies;
+import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.time.Duration;
@@ -27,6 +30,7 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -101,6 +105,36 @@ class ThrottledCopyIT {
       copies.freezeCopy(TENANT, 3);
 
       assertThat(copies.findFence(TENANT.name()).orElseThrow().promoted()).isFalse();
+    }
+  }
+
+  @Test
+  void promotionWithoutARestorableCutKeepsQuotasAndGrantsForTheFailback() throws Exception {
+    String namespace = "deferred";
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        HBaseStandby standby = new HBaseStandby(site);
+        StandbyReplica replica = standby.claim(new TenantId(namespace, 1), 1);
+        Admin admin = site.getConnection().getAdmin()) {
+      Connection connection = site.getConnection();
+      admin.setQuota(
+          QuotaSettingsFactory.throttleNamespace(
+              namespace, ThrottleType.REQUEST_NUMBER, 1_000, TimeUnit.SECONDS));
+      byte[] quotas = NamespaceSettingsConverter.read(connection, namespace).quotas();
+      // This cluster has no authorization, so it never parses them.
+      byte[] grants = {1, 2, 3};
+      NamespaceSettings expected = new NamespaceSettings(Map.of("owner", "ann"), quotas, grants);
+      replica.applySettings(expected);
+      assertThat(NamespaceSettingsConverter.read(connection, namespace).quotas()).isEmpty();
+
+      replica.promote(null);
+
+      NamespaceSettings promoted = NamespaceSettingsConverter.read(connection, namespace);
+      assertThat(promoted.quotas()).isNotEmpty().isEqualTo(quotas);
+      assertThat(
+              NamespaceSettingsConverter.addUnsupported(
+                  connection, promoted, NamespaceSettings.DEFAULT))
+          .usingRecursiveComparison()
+          .isEqualTo(expected);
     }
   }
 
