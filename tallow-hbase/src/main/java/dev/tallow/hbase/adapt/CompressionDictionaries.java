@@ -4,6 +4,7 @@ import dev.tallow.hbase.CodecOptions;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.net.URI;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -24,6 +25,37 @@ final class CompressionDictionaries {
       String path = map.findValue(CodecOptions.DICTIONARY_KEY);
       if (path != null && !probeFile(site, path).orElseGet(() -> isInUse.test(path))) {
         map.suspendKey(CodecOptions.DICTIONARY_KEY);
+      }
+    }
+  }
+
+  /**
+   * Keeps a table that only Tallow writes from starting to use a dictionary. The source may remove
+   * one after a compaction that the copy never runs.
+   */
+  static void suspendUnusedFiles(TableAttributes table, Predicate<String> isInUse) {
+    for (Attributes map : table.listAllMaps()) {
+      String path = map.findValue(CodecOptions.DICTIONARY_KEY);
+      if (path != null && !isInUse.test(path)) {
+        map.suspendKey(CodecOptions.DICTIONARY_KEY);
+      }
+    }
+  }
+
+  /** Keeps the dictionary of each family of {@code current}, whose store files may need it. */
+  static void keepFilesReadable(TableAttributes current, TableAttributes table, Configuration site)
+      throws IOException {
+    String key = CodecOptions.DICTIONARY_KEY;
+    for (TableAttributes.Family family : table.families()) {
+      Optional<String> path =
+          current.families().stream()
+              .filter(existing -> Arrays.equals(existing.name(), family.name()))
+              .findAny()
+              .flatMap(existing -> current.findStoreValue(existing, key));
+      if (path.isPresent()
+          && !path.equals(table.findStoreValue(family, key))
+          && probeFile(site, path.get()).orElse(true)) {
+        family.values().overrideValue(key, path.get());
       }
     }
   }

@@ -70,6 +70,8 @@ public final class TableAdapter {
             purpose,
             path -> CompressionDictionaries.usesDictionary(TableAttributes.of(current), path));
     StoreFileTrackers.copyTrackers(TableAttributes.of(current), table);
+    CompressionDictionaries.keepFilesReadable(
+        TableAttributes.of(current), table, probe.connection().getConfiguration());
     MobFamilies.keepReferencesReadable(current, table);
     return maybeDisableSanityChecks(table);
   }
@@ -92,6 +94,9 @@ public final class TableAdapter {
         table,
         probe.connection().getConfiguration(),
         usesDictionary.or(path -> purpose == Purpose.SOURCE_SERVING));
+    if (purpose == Purpose.LOADING) {
+      CompressionDictionaries.suspendUnusedFiles(table, usesDictionary);
+    }
     StoreFileTrackers.selectStockTrackers(table);
     for (Attributes map : table.listAllMaps()) {
       if (purpose == Purpose.LOADING) {

@@ -13,9 +13,11 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.hbase.CodecOptions;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.adapt.TableAdapter;
+import dev.tallow.hbase.adapt.TableAdapter.Purpose;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.Fence;
@@ -38,6 +40,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -190,22 +193,52 @@ class TenantIsolationIT {
                 Map.entry("hfile.index.block.max.size", "0"),
                 Map.entry("hfile.format.version", "4")))
         .allSatisfy(entry -> assertThat(adaptValue(entry.getKey(), entry.getValue())).isNull());
-    String existingFile =
-        FIXTURE.getConnection(Site.REMOTE).getConfiguration().get("hbase.rootdir")
-            + "/hbase.version";
+    String existingFile = getRemotePath("hbase.version");
     assertThat(adaptValue(dictionaryKey, existingFile)).isEqualTo(existingFile);
     assertThat(adaptValue(purgeKey, "86400000")).isEqualTo("86400000");
   }
 
-  /** Returns the value that a standby's family gets for {@code key}. */
+  @Test
+  void standbyStartsNoDictionaryAndKeepsTheOneThatItsFilesMayUse() throws Exception {
+    String key = CodecOptions.DICTIONARY_KEY;
+    String path = getRemotePath("hbase.version");
+    TableAdapter adapter = new TableAdapter(FIXTURE.getConnection(Site.REMOTE));
+    TableDescriptor current = describeFamily(key, path);
+    for (String next : new String[] {null, getRemotePath("hbase.id")}) {
+      TableDescriptor original = describeFamily(key, next);
+      TableDescriptor altered = adapter.adaptExistingTable(current, original, Purpose.LOADING);
+      assertThat(findDictionary(altered)).isEqualTo(path);
+      assertThat(
+              findDictionary(adapter.adaptExistingTable(altered, altered, Purpose.REMOTE_SERVING)))
+          .isEqualTo(path);
+      assertThat(adapter.adaptNewTable(altered, Purpose.SOURCE_SERVING)).isEqualTo(original);
+    }
+    TableDescriptor created = adapter.adaptNewTable(current, Purpose.LOADING);
+    assertThat(findDictionary(created)).isNull();
+    assertThat(adapter.adaptExistingTable(created, created, Purpose.REMOTE_SERVING))
+        .isEqualTo(current);
+  }
+
+  private static String findDictionary(TableDescriptor table) {
+    return CodecOptions.applyOptions(new Configuration(false), table, table.getColumnFamily(NAME))
+        .get(CodecOptions.DICTIONARY_KEY);
+  }
+
+  private static String getRemotePath(String file) throws IOException {
+    return FIXTURE.getConnection(Site.REMOTE).getConfiguration().get("hbase.rootdir") + "/" + file;
+  }
+
+  private static TableDescriptor describeFamily(String key, String value) {
+    return TableDescriptorBuilder.newBuilder(TableName.valueOf("adapted"))
+        .setColumnFamily(
+            ColumnFamilyDescriptorBuilder.newBuilder(NAME).setConfiguration(key, value).build())
+        .build();
+  }
+
+  /** Returns the value that the family of a remote table gets for {@code key}. */
   private static String adaptValue(String key, String value) throws IOException {
-    TableDescriptor table =
-        TableDescriptorBuilder.newBuilder(TableName.valueOf("adapted"))
-            .setColumnFamily(
-                ColumnFamilyDescriptorBuilder.newBuilder(NAME).setConfiguration(key, value).build())
-            .build();
     return new TableAdapter(FIXTURE.getConnection(Site.REMOTE))
-        .adaptNewTable(table, TableAdapter.Purpose.LOADING)
+        .adaptNewTable(describeFamily(key, value), Purpose.REMOTE_SERVING)
         .getColumnFamily(NAME)
         .getConfigurationValue(key);
   }
