@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
@@ -28,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActiveMasterHooks implements RegionObserver {
   private static final int PROBE_TIMEOUT_MILLIS = 5_000;
+  private static final int MAX_PROBE_COUNT = 3;
+  private static final long PROBE_RETRY_MILLIS = 100;
 
   private final RegionServerServices services;
   private volatile @Nullable ServerName recordedMaster;
@@ -61,24 +64,41 @@ final class ActiveMasterHooks implements RegionObserver {
 
   /**
    * Any client can scan while ZooKeeper names a master that is dead, or has not started its
-   * coprocessors. Such a master refuses this call; any other failure proves nothing.
+   * coprocessors. Such a master refuses the call; any other failure proves nothing. One that dies
+   * during a call closes the connection, and refuses the next.
    */
-  private boolean mayBeRunning(ServerName master) throws IOException {
+  private boolean mayBeRunning(ServerName master) throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PROBE_TIMEOUT_MILLIS);
+    for (int probeCount = 1; ; probeCount++) {
+      try {
+        callMaster(master);
+        return true;
+      } catch (ServiceException e) {
+        Throwable cause = Throwables.getRootCause(e);
+        boolean isStarting =
+            cause instanceof RemoteException remote
+                && remote.getClassName().equals(ServerNotRunningYetException.class.getName());
+        boolean isDead =
+            cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
+        if (isStarting || isDead) {
+          return false;
+        }
+      }
+      if (probeCount == MAX_PROBE_COUNT || System.nanoTime() - deadline >= 0) {
+        return true;
+      }
+      Thread.sleep(PROBE_RETRY_MILLIS);
+    }
+  }
+
+  /** Uses a new client, because a client does not call a server again soon after a failure. */
+  private void callMaster(ServerName master) throws IOException, ServiceException {
     String clusterId = ((HRegionServer) services).getClusterId();
     try (RpcClient client = RpcClientFactory.createClient(services.getConfiguration(), clusterId)) {
       User user = User.create(UserGroupInformation.getLoginUser());
       MasterProtos.MasterService.newBlockingStub(
               client.createBlockingRpcChannel(master, user, PROBE_TIMEOUT_MILLIS))
           .isMasterRunning(null, MasterProtos.IsMasterRunningRequest.getDefaultInstance());
-      return true;
-    } catch (ServiceException e) {
-      Throwable cause = Throwables.getRootCause(e);
-      boolean isStarting =
-          cause instanceof RemoteException remote
-              && remote.getClassName().equals(ServerNotRunningYetException.class.getName());
-      boolean isDead =
-          cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
-      return !isStarting && !isDead;
     }
   }
 

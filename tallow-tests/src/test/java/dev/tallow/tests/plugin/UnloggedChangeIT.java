@@ -7,10 +7,16 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Scanner;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -82,11 +88,32 @@ class UnloggedChangeIT {
       String node = session.getZNodePaths().masterAddressZNode;
       assertThat(MasterAddressTracker.setMasterAddress(session, node, elected, 0)).isTrue();
       assertThat(namespaces.getScanner(new Scan().setOneRowLimit()).next()).isNotNull();
+      // The master is killed while it has the RegionServer's call.
+      try (ServerSocket listener =
+          new ServerSocket(elected.getPort(), 1, InetAddress.getLoopbackAddress())) {
+        FutureTask<Void> crash = new FutureTask<>(() -> closeDuringCall(listener));
+        new Thread(crash).start();
+        assertThat(namespaces.getScanner(new Scan().setOneRowLimit()).next()).isNotNull();
+        crash.get(1, TimeUnit.MINUTES);
+      }
     } finally {
       FIXTURE.getCluster().startNode(MASTER);
     }
     rig.probe.catchUp();
     assertThat(rig.probe.listGaps("interrupted")).isEmpty();
+  }
+
+  private static Void closeDuringCall(ServerSocket listener) throws IOException {
+    while (true) {
+      try (Socket connection = listener.accept()) {
+        // The RegionServer's reports come to the same port, for another service.
+        Scanner header = new Scanner(connection.getInputStream(), StandardCharsets.ISO_8859_1);
+        if ("MasterService".equals(header.findWithinHorizon("(Master|Status)Service", 0))) {
+          listener.close();
+          return null;
+        }
+      }
+    }
   }
 
   @Test
