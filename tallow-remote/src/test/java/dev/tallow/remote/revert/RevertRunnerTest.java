@@ -202,6 +202,33 @@ class RevertRunnerTest {
   }
 
   @Test
+  void rowOverTheByteLimitIsRevertedInTwoWrites() throws IOException {
+    byte[] value = new byte[1 << 20];
+    for (int index = 0; index < 70; index++) {
+      source.writeCells(
+          List.of(
+              new Cell(
+                  ROW,
+                  ScriptedSource.FAMILY,
+                  Ints.toByteArray(index),
+                  1,
+                  CellType.PUT,
+                  value,
+                  Cell.EMPTY,
+                  0,
+                  0)));
+      source.sealSegment();
+    }
+    RevertSpec spec = submitJob(source.sealSegment(), deleteRow());
+    source.afterWrite = () -> assertThat(source.puts.size()).isEqualTo(64);
+
+    RevertJob job = runJob(spec);
+
+    assertThat(job.totals().rowCount()).isEqualTo(1);
+    assertThat(source.puts.size()).isEqualTo(70);
+  }
+
+  @Test
   void columnWithLogOverTheLimitIsAConflictAndItsRowIsReverted() throws IOException {
     RevertSpec spec = submitJob(putColumns(3), deleteRow());
     for (int count = 0; count <= 200_000; count++) {

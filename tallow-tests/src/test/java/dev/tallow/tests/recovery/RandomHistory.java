@@ -20,7 +20,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -54,6 +53,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 /** Writes a seeded history to one table, in rounds, and records each column's events. */
 final class RandomHistory {
   private static final int ROWS_PER_PROFILE = 300;
+  private static final int CONCURRENT_WRITE_COUNT = 400;
   private static final List<String> QUALIFIERS = List.of("a", "b");
   private static final List<String> FAMILIES =
       List.of("one", "three", "kept", "ttl", "mob", "nvb1", "nvb2");
@@ -168,17 +168,15 @@ final class RandomHistory {
     events.keySet().forEach(column -> addDelete(column, Type.TRUNCATE, 0));
   }
 
-  /**
-   * Changes CONCURRENT columns, as part of the last round, and compacts while {@code isRunning}.
-   */
-  void writeConcurrently(BooleanSupplier isRunning) throws Exception {
+  /** Changes CONCURRENT columns for some seconds, as part of the last round, and compacts. */
+  void writeConcurrently() throws Exception {
     List<Column> columns =
         events.keySet().stream()
             .filter(column -> column.getProfile() == Profile.CONCURRENT)
             .toList();
     try (Admin admin = connection.getAdmin();
         Table table = connection.getTable(name)) {
-      for (int count = 0; count < columns.size() && isRunning.getAsBoolean(); count++) {
+      for (int count = 0; count < CONCURRENT_WRITE_COUNT; count++) {
         if (count % 100 == 50) {
           admin.flush(name);
           admin.majorCompact(name);
@@ -295,7 +293,8 @@ final class RandomHistory {
         long ttlMillis = choose(List.of(NO_TTL, NO_TTL, NO_TTL, 5 * HOUR_MILLIS, SHORT_TTL_MILLIS));
         // The first would not expire in time. The second leaves a conflict in a changing column.
         boolean omitsTtl =
-            timestamp > startTime + HOUR_MILLIS || (isAfterRange && profile == Profile.CONCURRENT);
+            timestamp > startTime + HOUR_MILLIS
+                || (isAfterRange && profile == Profile.CONCURRENT && ttlMillis == SHORT_TTL_MILLIS);
         mutations.add(createPut(column, timestamp, omitsTtl ? NO_TTL : ttlMillis));
       }
     }

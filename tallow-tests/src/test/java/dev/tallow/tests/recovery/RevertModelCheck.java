@@ -13,7 +13,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
@@ -105,11 +104,9 @@ final class RevertModelCheck {
     for (Profile profile : Profile.values()) {
       ids.put(profile, client.startJob(range.from(), range.to(), profile + "-", false));
     }
-    var concurrentJob =
-        CompletableFuture.runAsync(
-            () -> client.waitUntilEnded(ids.get(Profile.CONCURRENT)),
-            task -> new Thread(task).start());
-    history.writeConcurrently(() -> hasWriter && !concurrentJob.isDone());
+    if (hasWriter) {
+      history.writeConcurrently();
+    }
     Map<Profile, RevertView> jobs = new EnumMap<>(Profile.class);
     ids.forEach((profile, id) -> jobs.put(profile, client.requireCompletion(id)));
     Map<Column, List<Version>> after = history.readVersions();
