@@ -45,6 +45,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [The dashboard showed old values as current](bug-dashboard-shows-old-values-as-current.md)
 - [A tenant's DDL counted against no cap](bug-ddl-log-exceeds-cap.md)
 - [A bulk load and a drop of a table with a ZSTD dictionary stalled its tenant](bug-dictionary-load-then-drop.md)
+- [Removing a family's ZSTD dictionary made its standby unreadable](bug-dictionary-removal-breaks-standby.md)
 - [Under the C locale, a directory repository omitted a tenant and stalled an idle one](bug-directory-repository-depends-on-locale.md)
 - [A full of a disabled table read a compacted file](bug-disabled-full-reads-compacted-file.md)
 - [A namespace drop deleted a held standby](bug-drop-deletes-held-standby.md)
@@ -132,6 +133,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A promoted copy had neither name of a renamed table](bug-promotion-loses-renamed-table.md)
 - [A promotion replaced the standby by an older backup](bug-promotion-replaces-newer-standby.md)
 - [A promotion omitted a restorable clone](bug-promotion-skips-restorable-table.md)
+- [A promotion without a restorable cut lost the tenant's quotas at both sites](bug-promotion-without-backup-loses-quotas.md)
 - [Copies kept a tombstone that a compaction during a scan had dropped](bug-purge-keeps-dropped-tombstone.md)
 - [A promoted copy kept tombstones that the source had purged](bug-purged-tombstone-after-promotion.md)
 - [A queued full kept a small tenant from its re-baseline](bug-queued-full-blocks-rebaseline.md)
