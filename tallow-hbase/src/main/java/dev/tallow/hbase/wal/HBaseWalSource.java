@@ -170,6 +170,16 @@ public final class HBaseWalSource implements WalSource, Closeable {
   }
 
   @Override
+  public boolean isDropShipped(TenantId tenant) throws IOException {
+    return cluster.namespaces().readDroppedIncarnation(tenant.name()) >= tenant.incarnation();
+  }
+
+  @Override
+  public void recordShippedDrop(TenantId tenant) throws IOException {
+    cluster.namespaces().writeDroppedIncarnation(tenant.name(), tenant.incarnation());
+  }
+
+  @Override
   public Optional<SpoolState.Mode> findMode(TenantId tenant) throws IOException {
     long code = cluster.namespaces().readModeCode(tenant.toString());
     return Stream.of(SpoolState.Mode.values()).filter(mode -> getModeCode(mode) == code).findAny();

@@ -25,12 +25,14 @@ public final class NamespaceDirectories {
   private final FileSystem fileSystem;
   private final RecordDirectory tenants;
   private final RecordDirectory modes;
+  private final RecordDirectory drops;
 
   public NamespaceDirectories(Configuration configuration) throws IOException {
     this.root = CommonFSUtils.getRootDir(configuration);
     this.fileSystem = root.getFileSystem(configuration);
     this.tenants = new RecordDirectory(new Path(root, ".tallow/tenants"), configuration);
     this.modes = new RecordDirectory(new Path(root, ".tallow/modes"), configuration);
+    this.drops = new RecordDirectory(new Path(root, ".tallow/drops"), configuration);
   }
 
   /** Lists all but {@code hbase}. Unlike table hbase:namespace, this needs no RegionServer. */
@@ -97,6 +99,15 @@ public final class NamespaceDirectories {
         tenants.delete(namespace + "/" + name);
       }
     }
+  }
+
+  /** Returns the greatest incarnation whose drop was shipped, or zero. */
+  public long readDroppedIncarnation(String namespace) throws IOException {
+    return drops.readNumber(namespace);
+  }
+
+  public void writeDroppedIncarnation(String namespace, long incarnation) throws IOException {
+    drops.writeNumber(namespace, incarnation, incarnation);
   }
 
   /** Returns zero if no code was written for {@code tenantId}. */

@@ -58,6 +58,14 @@ public interface WalSource {
   /** Stores the id of the namespace's lifetime {@code namespaceId} outside the spool. */
   default void recordTenantId(TenantId tenant, long namespaceId) throws IOException {}
 
+  /** Whether {@link #recordShippedDrop} stored {@code tenant}, or a later id of its name. */
+  default boolean isDropShipped(TenantId tenant) throws IOException {
+    return false;
+  }
+
+  /** Stores outside the spool that the remote site has the tenant's log up to its drop. */
+  default void recordShippedDrop(TenantId tenant) throws IOException {}
+
   /** Returns the mode that {@link #recordMode} last stored for {@code tenant}. */
   default Optional<SpoolState.Mode> findMode(TenantId tenant) throws IOException {
     return Optional.empty();

@@ -38,6 +38,9 @@ final class TenantIdentity {
   /** A {@link SpoolState#lastIncarnation} that no recorded one exceeded; -1 if there is none. */
   private long verifiedIncarnation = -1;
 
+  /** The incarnation whose shipped drop this process recorded last. */
+  private long droppedIncarnation;
+
   private record Candidate(TenantId tenant, long namespaceId, CaptureClock.Barrier barrier) {}
 
   TenantIdentity(String name, WalSource source, Shards shards, CaptureClock captureClock) {
@@ -85,7 +88,7 @@ final class TenantIdentity {
   /**
    * Returns whether the namespace may be registered as usual. Capture must first read the drops of
    * its predecessors again, which would otherwise end the id; a gap then covers them. If the
-   * namespace is gone, the id ends.
+   * namespace is gone, the id ends, unless its drop was shipped before.
    */
   private boolean prepareLostId(TenantSpool queue, long incarnation) throws IOException {
     if (lostIdBarrier == null) {
@@ -103,6 +106,14 @@ final class TenantIdentity {
     boolean exists = source.hasTenant(name);
     boolean hasDrop =
         timeline.findDropTime(queue.getState().sealedTo(), Long.MAX_VALUE).isPresent();
+    if (!exists
+        && caughtUp
+        && !timeline.hasContentAfter(queue.getState().sealedTo())
+        && source.isDropShipped(new TenantId(name, incarnation))) {
+      verifiedIncarnation = queue.getState().lastIncarnation();
+      lostIdBarrier = null;
+      return false;
+    }
     // Without the plugin's counters, nothing else reports that the spool was emptied.
     boolean lostLog = hasDrop || (caughtUp && queue.getState().lastIncarnation() == 0);
     boolean needsGap = exists ? lostLog && findIncarnation().orElse(0) == incarnation : caughtUp;
@@ -131,6 +142,8 @@ final class TenantIdentity {
     if (tenant != null) {
       verifiedIncarnation = -1;
       lostIdBarrier = null;
+    } else {
+      maybeRecordShippedDrop(queue.getState());
     }
     if (tenant == null || tenant.equals(recordedTenant)) {
       return;
@@ -159,6 +172,17 @@ final class TenantIdentity {
           recordedTenant = tenant;
         }
       }
+    }
+  }
+
+  /** After that, a loss of the spool loses nothing of the queue's last id. */
+  private void maybeRecordShippedDrop(SpoolState state) throws IOException {
+    if (state.tenant() == null
+        && state.lastIncarnation() > droppedIncarnation
+        && state.queue().isEmpty()
+        && state.backfills().isEmpty()) {
+      source.recordShippedDrop(new TenantId(name, state.lastIncarnation()));
+      droppedIncarnation = state.lastIncarnation();
     }
   }
 }

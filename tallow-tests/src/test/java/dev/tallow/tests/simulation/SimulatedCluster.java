@@ -35,6 +35,7 @@ final class SimulatedCluster {
   final Map<Long, Long> incarnations = new HashMap<>();
 
   final Map<String, Long> lastIncarnations = new HashMap<>();
+  final Map<String, Long> droppedIncarnations = new HashMap<>();
 
   final Map<TenantId, SpoolState.Mode> modes = new HashMap<>();
 

@@ -68,6 +68,16 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   }
 
   @Override
+  public boolean isDropShipped(TenantId tenant) {
+    return cluster.droppedIncarnations.getOrDefault(tenant.name(), 0L) >= tenant.incarnation();
+  }
+
+  @Override
+  public void recordShippedDrop(TenantId tenant) {
+    cluster.droppedIncarnations.merge(tenant.name(), tenant.incarnation(), Math::max);
+  }
+
+  @Override
   public Optional<SpoolState.Mode> findMode(TenantId tenant) throws IOException {
     process.injectFault();
     return Optional.ofNullable(cluster.modes.get(tenant));

@@ -140,6 +140,22 @@ class SpoolSwapScenarioTest {
   }
 
   @Test
+  void emptiedSpoolReportsNoLossForATenantWhoseDropWasShipped() {
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          simulation.onceExcluded.addAll(simulation.cluster.listTenants());
+          scheduler.schedule(20_000, () -> simulation.cluster.dropNamespace(TENANT));
+          scheduler.schedule(
+              45_000,
+              () -> simulation.spoolSwap.swapStore(simulation.cluster::restoreServerRecords));
+          scheduler.schedule(
+              79_000, () -> assertThat(openQueue(simulation).refresh().events()).isEmpty());
+        });
+  }
+
+  @Test
   void lateCommitOfTheLaterOfTwoConcurrentPassesLosesNoWrite() {
     runWithCaptureSuspended(
         simulation -> {
