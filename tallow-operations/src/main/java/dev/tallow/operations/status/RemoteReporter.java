@@ -11,6 +11,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.Stall;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.CatalogState;
@@ -26,12 +27,13 @@ import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reports on the repository. */
@@ -45,6 +47,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
   private static final Duration FULL_PROGRESS_TIMEOUT = Duration.ofMillis(500);
 
   private final Storage storage;
+  private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final TenantReports<RemoteTenant> reports;
 
@@ -55,6 +58,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       InstantSource clock,
       Executor executor) {
     this.storage = storage;
+    this.settings = settings;
     this.clock = clock;
     FullProgressReader fulls = new FullProgressReader(storage, catalog, settings, clock);
     CachedValue<Map<String, FullProgress>> fullProgress =
@@ -79,12 +83,18 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
   @Override
   public RemoteReport readReport(@Nullable String tenant) throws IOException, InterruptedException {
     TenantReports.Result<RemoteTenant> all = reports.collect(tenant);
+    List<Stall> stalls = new ArrayList<>(all.stalls());
+    stalls.addAll(new StallReports(storage, clock).readStalls());
+    long maxLagMillis = StatusMerger.getMaxLagMillis(settings.get());
+    all.reports().stream()
+        .flatMap(report -> StandbyView.findStall(report, clock.millis(), maxLagMillis).stream())
+        .sorted(Comparator.comparingLong(Stall::since))
+        .forEach(stalls::add);
     return new RemoteReport(
         LinkPresence.readStatus(storage, clock.millis()),
         all.reports().stream().mapToLong(report -> report.logEnd().advancedAt()).max().orElse(0),
         all.listProblems(),
-        Stream.concat(all.stalls().stream(), new StallReports(storage, clock).readStalls().stream())
-            .toList(),
+        stalls,
         all.reports().stream()
             .filter(report -> reports.matches(report.key(), tenant))
             .map(report -> Map.entry(report.getId(), report))

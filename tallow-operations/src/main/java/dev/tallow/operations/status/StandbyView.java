@@ -1,9 +1,12 @@
 package dev.tallow.operations.status;
 
+import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.catalog.StandbyState;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Derives the state of one tenant's standby consumer.
@@ -20,6 +23,34 @@ record StandbyView(
   private static final Duration PROGRESS_DEADLINE = Duration.ofMinutes(2);
 
   private static final String CHECK_CLUSTER = "check the remote HBase cluster";
+
+  static final String JOB_NAME = "standby-sync";
+
+  /** Returns the stall of a standby that has log or a full to apply, and misses its deadline. */
+  static Optional<Stall> findStall(RemoteTenant tenant, long now, long maxLagMillis) {
+    RemoteTenant.Standby standby = tenant.standby();
+    Duration lag = tenant.findStandbyLag();
+    if (standby == null
+        || lag == null
+        || tenant.dropped()
+        || !isOverdue(standby, now, maxLagMillis)
+        || (standby.error() == null
+            && standby.phase() == StandbyState.Phase.FOLLOWING
+            && lag.toMillis() <= maxLagMillis)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Stall(
+            JOB_NAME,
+            tenant.getId().name(),
+            standby.getProgressTime(),
+            Objects.requireNonNullElse(standby.error(), "the remote cluster completes no step"),
+            CHECK_CLUSTER));
+  }
+
+  private static boolean isOverdue(RemoteTenant.Standby standby, long now, long maxLagMillis) {
+    return now - standby.getProgressTime() > Math.max(maxLagMillis, PROGRESS_DEADLINE.toMillis());
+  }
 
   /** A standby that has applied the received log is in the state of {@code backup}. */
   Diagnosis diagnoseStandby(Diagnosis backup) {
@@ -40,7 +71,7 @@ record StandbyView(
     if (isFollowing && (isCurrent || backup.state() == State.BASELINING)) {
       return backup;
     }
-    if (now - standby.getProgressTime() > Math.max(maxLagMillis, PROGRESS_DEADLINE.toMillis())) {
+    if (isOverdue(standby, now, maxLagMillis)) {
       return new Diagnosis(
           State.STALLED,
           "the standby has made no progress since "

@@ -131,7 +131,8 @@ public final class StatusMerger {
   private static Map<String, Stall> findOldestStalls(List<Stall> stalls) {
     Map<String, Stall> oldest = new HashMap<>();
     for (Stall stall : stalls) {
-      if (stall.tenant() != null) {
+      // StandbyView diagnoses a standby, without hiding the state of the backups.
+      if (stall.tenant() != null && !stall.job().equals(StandbyView.JOB_NAME)) {
         oldest.merge(
             stall.tenant(),
             stall,

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.objectstore.FileObjectStore;
@@ -77,6 +79,38 @@ class RemoteReporterTest {
     assertThat(events)
         .extracting(Event::message)
         .noneMatch(message -> message.contains("Exception") || message.contains("/tallow/"));
+  }
+
+  @Test
+  void standbyWithoutProgressForTwoMinutesIsAProblem() throws Exception {
+    TenantCatalog catalog = repository.open(TENANT);
+    String fullId = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    long logFrom = catalog.refresh().logEnd();
+    catalog.appendSegments(List.of(Segment.ofIdle(logFrom, time.addAndGet(1_000))), 0);
+    FullManifest manifest =
+        new FullManifest(logFrom, time.get(), NamespaceSettings.DEFAULT, List.of());
+    storage
+        .objects()
+        .create(
+            catalog.getFullDirectory(fullId) + "/manifest", storage.documents().encode(manifest));
+    catalog.storeFull(fullId, new Backup.Stored("manifest", logFrom, time.get()), 1, 1);
+    RemoteReporter reporter = createReporter();
+    reporter.publish(new Membership("owner", List.of("owner")));
+
+    time.addAndGet(119_000);
+    assertThat(listProblems(reporter)).isEmpty();
+    time.addAndGet(2_000);
+    assertThat(listProblems(reporter))
+        .singleElement()
+        .asString()
+        .startsWith("tenant acme: standby-sync has made no progress");
+  }
+
+  private List<String> listProblems(RemoteReporter reporter) throws Exception {
+    RemoteReport report = reporter.readReport(null);
+    return StatusMerger.mergeReports(
+            null, report, null, List.of(), new Settings(Map.of()), time.get())
+        .problems();
   }
 
   private RemoteReporter createReporter() {
