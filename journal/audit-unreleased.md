@@ -13,6 +13,9 @@ Independent testers (models) ran these on 12e364af, on one machine at a load of 
 | Promotions and failbacks | 15 of each, 4 with backfill pending; 8 more failbacks under 11 kills at the source | both sites' rows | No wrong row |
 | Clients | S3 paging, faults and outages; a failing webhook receiver; tokens; key rotation; 16 sets of table attributes; the dashboard in Chromium | | Five finds |
 
+A fourth tester tried the later fixes of holds, tenant ids, source rollbacks, late reopenings, dropped tenants, master keys and reverts on 8ee3b73c, mostly once each.
+They held, apart from three finds, none of them a wrong restore. A reviewer (a model) read every changed check up to b8d0e746, and named six that were weaker. Five are restored; `RevertModelIT` keeps [one exemption](suspicions-revert.md).
+
 ## By promise
 
 | promise | result |
@@ -36,4 +39,8 @@ Not checked: storage swaps, damage, clocks, kills of a NameNode, of ZooKeeper or
 - A long full that ended inside a table's gap reported `rebaseline_complete`.
 - The S3 SDK does not retry a truncated listing, so the API call gets status 503.
 - The standby's plugin does not hide snapshots from a promoted copy's space quota.
+- `StandbyApplier.isPromotedThrough` needs a net segment without operations, so a master's start during an outage should make a promotion reload the standby.
+- A bulk load into a table with its own master key, and a drop before an agent reads it, may stall the tenant.
+- `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` measured 8,026,467 bytes against its limit of 8,000,000 once, at a load over 100. The count includes bytes that were in flight when the link slowed.
+- `SimulationTest.aSeedRepeatsItsRun` failed once with seed 59, in a copy with injected master starts, at a load near 300.
 - Sync points went back by up to 1.8 s. A drill before the baseline leaves a `drill_failed` problem.

@@ -7,8 +7,10 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A full repository refuses promotions](bug-full-repository-refuses-promotions.md)
 - [A copy that is promoted with --keep-copy keeps purged tombstones](bug-keep-copy-keeps-purged-tombstones.md)
 - [A table name with a digit outside ASCII fails its tenant's fulls](bug-non-ascii-digit-fails-fulls.md)
+- [An older repository loses a namespace's drop](bug-older-repository-loses-drop.md)
 - [A restore lacks the splits after the newest full](bug-restore-ignores-splits.md)
 - [Reverts of two adjacent ranges leave a repeated delete](bug-revert-of-earlier-range-misses-repeated-change.md)
+- [Each version delete can scan a whole row under the region's lock](bug-version-delete-scans-wide-row.md)
 
 ## Fixed
 
@@ -145,8 +147,10 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Recreating a namespace deleted its held standby](bug-recreated-namespace-erases-held-standby.md)
 - [A recreated tenant with an unfinished baseline was not adopted](bug-recreated-tenant-not-adopted.md)
 - [A tenant that was included late after a reinstall had no gap](bug-reinstall-late-inclusion-hides-gap.md)
+- [A reinstall reported lost log for tenants that had been dropped or erased](bug-reinstall-reports-loss-for-erased-tenant.md)
 - [A tenant that was dropped between an uninstall and a reinstall could not be erased](bug-reinstall-strands-dropped-tenant.md)
 - [A rejected alert blocked all later ones](bug-rejected-alert-blocks-later-alerts.md)
+- [A release let an empty namespace of a rebuilt source replace the only standby](bug-release-lets-empty-namespace-replace-standby.md)
 - [A loss of capture that only the remote site recorded sent no alert](bug-remote-capture-loss-sends-no-alert.md)
 - [A removal after a drop hid the next namespace of that name](bug-remove-after-drop-hides-successor.md)
 - [Removing a `keep-*` key deleted the kept fulls](bug-removed-keep-key-expires.md)
@@ -209,6 +213,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A version delete removed loaded cells with the greatest timestamp from the standby](bug-standby-drops-max-timestamp-cells.md)
 - [With 400 queued baselines, status lost the remote site](bug-status-fails-with-queued-baselines.md)
 - [A family with stripe compaction stalled the standby](bug-stripe-family-stalls-standby.md)
+- [A standby without progress was not listed as a problem](bug-stuck-standby-is-no-problem.md)
 - [A region that reopened without the plugin caused no gap](bug-table-attribute-unloads-plugin.md)
 - [A clone during a long full stopped the tenant's recovery point](bug-table-full-waits-for-running-full.md)
 - [A table with its own master key stopped its tenant's fulls](bug-table-master-key-blocks-fulls.md)

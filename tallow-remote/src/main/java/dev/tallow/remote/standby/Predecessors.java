@@ -87,9 +87,11 @@ public record Predecessors(Catalog catalog, Storage storage) {
       return true;
     }
     // A failback has given the successor the copy's content, or an operator has released the copy.
+    // 'release --all' also reaches the empty 'default' of a rebuilt source, which replaces nothing.
     boolean isReplaceable =
         !later.controls().divergences().isEmpty()
-            || earlier.controls().getLastHoldVersion() > successor.getTenant().incarnation();
+            || (earlier.controls().getLastHoldVersion() > successor.getTenant().incarnation()
+                && hasRestorableTable(successor, later));
     return !copy.isFinal()
         && (earlier.controls().hold() != null
             || (!earlier.dropped() && !copy.replica().tables().isEmpty() && !isReplaceable));

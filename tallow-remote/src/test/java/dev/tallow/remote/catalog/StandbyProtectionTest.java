@@ -139,6 +139,15 @@ class StandbyProtectionTest {
   }
 
   @Test
+  void releaseDoesNotLetAnEmptyNamespaceOfARebuiltSourceReplaceTheCopy() throws IOException {
+    createEmptySuccessor();
+
+    fixture.repository.open(TENANT).setHold(null);
+
+    assertThat(predecessors.blockStandby(SUCCESSOR)).isTrue();
+  }
+
+  @Test
   void tableOfARebuiltSourceReplacesTheCopyOnlyAfterARelease() throws IOException {
     createEmptySuccessor();
     long from = fixture.time.getAndAdd(1_000);

@@ -131,14 +131,14 @@ final class Simulation {
       spoolSwap.scheduleSwap(agentProcesses, cluster::restoreServerRecords);
     }
     if (scenario.hasFeature(Scenario.Feature.REPOSITORY_SWAP)) {
-      repositorySwap.scheduleSwap(
-          serverProcesses,
-          copyTime -> {
-            inspectReplacedRepository();
-            repository = openRepository(repositoryStorage);
-            invariants.forEach(Invariant::forgetRepository);
-          });
+      repositorySwap.scheduleSwap(serverProcesses, this::reopenRepository);
     }
+  }
+
+  void reopenRepository(long copyTime) {
+    inspectReplacedRepository();
+    repository = openRepository(repositoryStorage);
+    invariants.forEach(Invariant::forgetRepository);
   }
 
   /** Whether faults and outages have been over for the recovery time. */

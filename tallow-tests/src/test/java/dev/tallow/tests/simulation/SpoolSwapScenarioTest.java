@@ -20,6 +20,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant's mode or id changes, and a copy from before that replaces the spool. */
 @ExtendWith(SimulationLogging.class)
@@ -153,6 +154,27 @@ class SpoolSwapScenarioTest {
           scheduler.schedule(
               79_000, () -> assertThat(openQueue(simulation).refresh().events()).isEmpty());
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the source ships nothing for an id that has ended",
+      withExceptions = AssertionError.class)
+  void dropThatAnOlderRepositoryLacksEndsTheTenant() throws IOException {
+    AtomicReference<Simulation> finished = new AtomicReference<>();
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          finished.set(simulation);
+          Scheduler scheduler = simulation.scheduler;
+          scheduler.schedule(20_000, simulation.repositorySwap::takeCopy);
+          scheduler.schedule(21_000, () -> simulation.cluster.dropNamespace(TENANT));
+          scheduler.schedule(
+              40_000, () -> simulation.repositorySwap.swapStore(simulation::reopenRepository));
+        });
+
+    TenantId tenant = finished.get().repository.findTenant(TENANT).orElseThrow();
+    assertThat(finished.get().peekCatalog(tenant).dropped()).as("the drop is recorded").isTrue();
   }
 
   @Test
