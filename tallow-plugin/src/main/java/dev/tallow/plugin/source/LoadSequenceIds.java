@@ -2,7 +2,8 @@ package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.lang.reflect.Field;
-import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -62,16 +63,20 @@ final class LoadSequenceIds {
    */
   void raiseOutputId(HStore store, CompactionRequest request) throws ReflectiveOperationException {
     long bound = getMarkerBound(store);
-    StoreFile newest =
-        request.getFiles().stream()
-            .max(Comparator.comparingLong(StoreFile::getMaxSequenceId))
-            .orElse(null);
-    if (newest != null
-        && newest.getMaxSequenceId() < bound
-        && PurgeRecorder.computePurgeLimit(store, request) >= bound) {
+    long newestId =
+        request.getFiles().stream().mapToLong(StoreFile::getMaxSequenceId).max().orElse(bound);
+    if (newestId < bound && PurgeRecorder.computePurgeLimit(store, request) >= bound) {
       Field field = HStoreFile.class.getDeclaredField("sequenceid");
       field.setAccessible(true);
-      field.setLong(newest, bound);
+      // The files of one load share an id, and their order decides between equal keys. Raising all
+      // of them, from the last in the store's order, keeps that order for concurrent reads too.
+      List<StoreFile> files = new ArrayList<>(request.getFiles());
+      Collections.reverse(files);
+      for (StoreFile file : files) {
+        if (file.getMaxSequenceId() == newestId) {
+          field.setLong(file, bound);
+        }
+      }
     }
   }
 

@@ -192,10 +192,11 @@ class TenantIsolationIT {
                 Map.entry("hbase.hstore.bytes.per.checksum", "16"),
                 Map.entry("hfile.index.block.max.size", "0"),
                 Map.entry("hfile.format.version", "4")))
-        .allSatisfy(entry -> assertThat(adaptValue(entry.getKey(), entry.getValue())).isNull());
+        .allSatisfy(
+            entry -> assertThat(adaptValues(entry.getKey(), entry.getValue())).containsOnlyNulls());
     String existingFile = getRemotePath("hbase.version");
-    assertThat(adaptValue(dictionaryKey, existingFile)).isEqualTo(existingFile);
-    assertThat(adaptValue(purgeKey, "86400000")).isEqualTo("86400000");
+    assertThat(adaptValues(dictionaryKey, existingFile)).containsExactly(null, existingFile);
+    assertThat(adaptValues(purgeKey, "86400000")).containsOnly("86400000");
   }
 
   @Test
@@ -235,12 +236,17 @@ class TenantIsolationIT {
         .build();
   }
 
-  /** Returns the value that the family of a remote table gets for {@code key}. */
-  private static String adaptValue(String key, String value) throws IOException {
-    return new TableAdapter(FIXTURE.getConnection(Site.REMOTE))
-        .adaptNewTable(describeFamily(key, value), Purpose.REMOTE_SERVING)
-        .getColumnFamily(NAME)
-        .getConfigurationValue(key);
+  /** Returns the values of {@code key} in the family of a standby, and then of a serving copy. */
+  private static List<String> adaptValues(String key, String value) throws IOException {
+    List<String> values = new ArrayList<>();
+    for (Purpose purpose : List.of(Purpose.LOADING, Purpose.REMOTE_SERVING)) {
+      values.add(
+          new TableAdapter(FIXTURE.getConnection(Site.REMOTE))
+              .adaptNewTable(describeFamily(key, value), purpose)
+              .getColumnFamily(NAME)
+              .getConfigurationValue(key));
+    }
+    return values;
   }
 
   @Test
