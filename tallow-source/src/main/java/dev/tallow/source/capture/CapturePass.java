@@ -269,7 +269,7 @@ final class CapturePass {
         lagging.put(server, cursor.progress().withBlockingServer(server));
       }
       for (String tenant : cursor.heldTenants()) {
-        limits.merge(tenant, Progress.NONE.withBlockingServer(server), Progress::limitTo);
+        limits.merge(tenant, getHoldLimit(server, cursor, tenant), Progress::limitTo);
       }
     }
     Map<String, Set<String>> tenantsByServer =
@@ -292,6 +292,18 @@ final class CapturePass {
       }
     }
     return result;
+  }
+
+  /**
+   * Returns the limit of a tenant in {@code cursor.heldTenants()}. Once a RegionServer's hold has
+   * ended, only barriers wait for its unread marker, whose time will exceed the server's progress.
+   * The resolved time must advance, because the backlog before the marker may not fit in the shard.
+   */
+  private Progress getHoldLimit(String server, ServerCursor cursor, String tenant) {
+    WalSource.Sample sample = samples.get(server);
+    return sample == null || sample.heldTenants().contains(tenant) || source.isJournal(server)
+        ? Progress.NONE.withBlockingServer(server)
+        : new Progress(cursor.progress().time(), 0, cursor.progress().scannedPass(), server);
   }
 
   private Progress getCompleteProgress() {

@@ -88,7 +88,8 @@ final class PassReader {
       long firstTime = getNextTime(unread.get(0));
       boolean windowed = usedBytes + batches.getStoredBytes() > budget.getSealPressureBytes();
       long lastTime = windowed ? firstTime + window.millis : Long.MAX_VALUE;
-      List<StreamId> streams = unread.stream().filter(id -> getNextTime(id) <= lastTime).toList();
+      List<StreamId> streams =
+          unread.stream().filter(id -> isInWindow(id, getNextTime(id), lastTime)).toList();
       long roundBytes = Math.min(passBytes - batches.getStoredBytes(), batches.getOpenSpaceBytes());
       Set<StreamId> continued = readRound(streams, budget, roundBytes, lastTime);
       unread.removeAll(Sets.difference(Set.copyOf(streams), continued));
@@ -185,8 +186,16 @@ final class PassReader {
         && !lease.isRefused()
         && read.getWalBytes() < walLimit
         && read.getRawBytes() < maxBytes
-        && read.getLastTime() <= lastTime
+        && isInWindow(stream, read.getLastTime(), lastTime)
         && hasTimeLeft.getAsBoolean());
+  }
+
+  /**
+   * The journal takes no space in batches, and the holds that keep a full shard from being sealed
+   * end only when it is read.
+   */
+  private boolean isInWindow(StreamId stream, long time, long lastTime) {
+    return time <= lastTime || source.isJournal(stream.server());
   }
 
   private long getNextTime(StreamId stream) {
