@@ -61,7 +61,8 @@ final class CapturePass {
       InstantSource clock,
       ShardBudget budget,
       long usedBytes,
-      PassReader.Window window)
+      PassReader.Window window,
+      SlowReads slowReads)
       throws IOException, InterruptedException {
     List<String> unfinished =
         servers.stream().filter(server -> !base.getServer(server).finished()).toList();
@@ -72,7 +73,15 @@ final class CapturePass {
     Map<StreamId, WalPosition> ends = Maps.toMap(listUnreadStreams(), this::getEnd);
     PassReader reader =
         new PassReader(
-            base, source, calls, batch, ends, sampleTime, latestTime, startReadTimer(clock));
+            base,
+            source,
+            calls,
+            slowReads,
+            batch,
+            ends,
+            sampleTime,
+            latestTime,
+            startReadTimer(clock));
     reads = reader.readStreams(budget, usedBytes, window);
     outOfSpace = reader.isOutOfSpace();
   }

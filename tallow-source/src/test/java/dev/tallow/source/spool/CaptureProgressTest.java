@@ -1,10 +1,10 @@
 package dev.tallow.source.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
-import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
@@ -20,7 +20,6 @@ import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.Slice;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
-import dev.tallow.source.capture.WalSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,13 +30,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Tests holds that begin while one shard captures a backlog of ten times its size. */
+/** Tests holds and slow reads while one shard captures a backlog of ten times its size. */
 class CaptureProgressTest {
   private static final String TENANT = "tenant";
   private static final String MASTER = "master";
@@ -48,6 +48,9 @@ class CaptureProgressTest {
   private final Set<String> unreadableServers = new HashSet<>();
   private final List<WalEntry> journal = new ArrayList<>();
   private long time = 40_000;
+  private Executor executor = Runnable::run;
+  private Runnable lastSampleListener = () -> {};
+  private long readMillis;
   private Shard shard;
   private ShardCapture capture;
 
@@ -65,7 +68,7 @@ class CaptureProgressTest {
             new SingleMember(),
             clock,
             new Stalls(clock),
-            Runnable::run);
+            task -> executor.execute(task));
   }
 
   @Test
@@ -119,6 +122,31 @@ class CaptureProgressTest {
     assertThat(getProgress().time()).isGreaterThanOrEqualTo(markerTime);
   }
 
+  @Test
+  void readThatOutlivesItsPassIsUsedByTheNext() throws Exception {
+    List<Runnable> lateReads = new ArrayList<>();
+    // An interrupt ends the pass's wait as the timeout does, without taking 20 s.
+    lastSampleListener =
+        () -> {
+          executor = lateReads::add;
+          Thread.currentThread().interrupt();
+        };
+    assertThatThrownBy(this::runPass).isInstanceOf(InterruptedException.class);
+    readMillis = 30_000;
+    lateReads.forEach(Runnable::run);
+    lastSampleListener = () -> {};
+    executor = Runnable::run;
+    unreadableServers.add(REGION_SERVER);
+
+    runPass();
+
+    assertThat(shard.getState().slices())
+        .flatMap(Slice::spans)
+        .singleElement()
+        .satisfies(span -> assertThat(span.firstTime()).isOne())
+        .satisfies(span -> assertThat(getProgress().time()).isEqualTo(span.lastTime() - 1));
+  }
+
   private ShardCapture.Outcome runPass() throws Exception {
     time += 10;
     return capture.runOnce();
@@ -146,7 +174,7 @@ class CaptureProgressTest {
   }
 
   /** The master, and a RegionServer that writes one entry in each millisecond. */
-  private final class Source implements WalSource {
+  private final class Source extends ShardSpaceTest.Backlog {
     @Override
     public Set<String> listServers() {
       return Set.of(MASTER, REGION_SERVER);
@@ -158,17 +186,10 @@ class CaptureProgressTest {
     }
 
     @Override
-    public Set<String> listTenants() {
-      return Set.of(TENANT);
-    }
-
-    @Override
-    public Set<String> listTenantsOn(String server) {
-      return listTenants();
-    }
-
-    @Override
     public Sample sample(String server) {
+      if (server.equals(REGION_SERVER)) {
+        lastSampleListener.run();
+      }
       return new Sample(
           Map.of("log", new WalPosition(server, isJournal(server) ? journal.size() : time)),
           false,
@@ -182,6 +203,7 @@ class CaptureProgressTest {
       if (unreadableServers.contains(server)) {
         throw new IOException("the log of " + server + " is unreadable");
       }
+      time += readMillis;
       long next = Math.min(end.offset(), from.offset() + Math.max(1, maxBytes / VALUE_BYTES));
       List<WalEntry> entries =
           LongStream.range(from.offset(), next)
@@ -202,25 +224,5 @@ class CaptureProgressTest {
       return new WalEntry(
           TENANT, "table", epoch, writeTime, writeTime, new WalEntry.Cells(List.of(cell)));
     }
-
-    @Override
-    public CellCursor readBulkLoad(String reference) {
-      throw new UnsupportedOperationException("nothing is sealed");
-    }
-
-    @Override
-    public CellCursor readUncoveredCells(
-        String reference, Operation.UncoverCells change, long ttlTime) {
-      throw new UnsupportedOperationException("nothing is sealed");
-    }
-
-    @Override
-    public void releaseBulkLoad(String reference) {}
-
-    @Override
-    public void release(String server, Map<String, WalPosition> positions) {}
-
-    @Override
-    public void retire(String server) {}
   }
 }
