@@ -290,6 +290,35 @@ final class MasterHooks implements MasterObserver {
   }
 
   @Override
+  public void postCompletedSplitRegionAction(
+      ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo first, RegionInfo second) {
+    recordRegion(second);
+  }
+
+  @Override
+  public void postCompletedMergeRegionsAction(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      RegionInfo[] parents,
+      RegionInfo merged) {
+    recordRegion(merged);
+  }
+
+  /** No row depends on the record, so a failure is no loss. */
+  private void recordRegion(RegionInfo region) {
+    if (ServerRecorder.isProtected(region)) {
+      Hook.runGuarded(
+          () ->
+              getJournal()
+                  .append(
+                      Kind.DEFINE_REGION,
+                      region.getTable(),
+                      region.getStartKey(),
+                      region.getEndKey()),
+          cause -> {});
+    }
+  }
+
+  @Override
   public void preTruncateRegionAction(
       ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
     runTruncateRegionHook(region, (intent, cause) -> getJournal().beginInvalidation(intent, cause));

@@ -258,7 +258,7 @@ public final class StandbyApplier implements Closeable {
     return state.standby().promotionRequested()
         && StandbyStatus.computeAppliedTime(state) == net.from()
         && !net.lacksProof()
-        && net.operations().isEmpty()
+        && net.listStandbyOperations().isEmpty()
         && state.standby().replica().tombstones().maxTimestamp()
             <= Objects.requireNonNull(net.superseded()).origin();
   }

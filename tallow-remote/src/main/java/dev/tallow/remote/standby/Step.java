@@ -121,7 +121,7 @@ record Step(long from, long to, List<Operation> operations) {
 
   static Stream<TimedOperation> listOperations(CatalogState state, long from, long to) {
     return state.listSegments(from, to).stream()
-        .flatMap(segment -> segment.operations().stream())
+        .flatMap(segment -> segment.listStandbyOperations().stream())
         .filter(timed -> timed.commitTime() > from && timed.commitTime() <= to);
   }
 

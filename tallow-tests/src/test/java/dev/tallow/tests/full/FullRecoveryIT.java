@@ -22,7 +22,6 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fulls through crashes, an outage, a cancellation and DDL. */
 class FullRecoveryIT {
@@ -60,14 +59,13 @@ class FullRecoveryIT {
   }
 
   @Test
-  @ExpectedToFail(value = "the log has no splits", withExceptions = AssertionError.class)
   void restoreHasASplitThatFollowsTheFull() throws Exception {
     FullTestTenant tenant = new FullTestTenant(FIXTURE, "split_later");
     TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
     tenant.putRows(table, IntStream.range(0, 100), 100);
     tenant.waitUntilBackedUp();
-    tenant.admin.split(table, new byte[] {'8'});
-    await().atMost(TIMEOUT).until(() -> tenant.admin.getRegions(table).size() == 2);
+    byte[] parent = tenant.admin.getRegions(table).get(0).getRegionName();
+    tenant.admin.splitRegionAsync(parent, new byte[] {'8'}).get();
     tenant.waitUntilBackedUp();
 
     var restore =
