@@ -46,6 +46,7 @@ import java.util.List;
 
 /** The remote-site process: wires its services together and stops them. */
 public final class Server {
+  private static final Duration FULL_RECORD_INTERVAL = Duration.ofSeconds(1);
   private static final Duration KEY_INTERVAL = Duration.ofSeconds(1);
 
   private Server() {}
@@ -77,7 +78,14 @@ public final class Server {
     Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
     Repository repository =
         new Repository(
-            storage, clock, new HoldRecords(new HBaseHoldMarkers(site.getConfiguration())));
+            storage,
+            clock,
+            new HoldRecords(new HBaseHoldMarkers(site.getConfiguration(), "holds")));
+    HoldRecords.Markers fullMarkers = new HBaseHoldMarkers(site.getConfiguration(), "fulls");
+    tasks.repeat(
+        "full-records",
+        () -> FULL_RECORD_INTERVAL,
+        () -> repository.getFullRecords().synchronizeMarkers(fullMarkers));
     ServerContext context =
         new ServerContext(file, clock, ownership, tasks, site, storage, repository);
 
