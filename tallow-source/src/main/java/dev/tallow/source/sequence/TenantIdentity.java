@@ -25,6 +25,9 @@ final class TenantIdentity {
           Gap.Cause.CAPTURE_LOSS,
           "the spool was emptied or replaced by a copy without the tenant's id");
 
+  /** Other tenants' seals usually relieve a shard within this many polls. */
+  private static final int MAX_PRESSURE_POLL_COUNT = 10;
+
   private final String name;
   private final WalSource source;
   private final Shards shards;
@@ -34,6 +37,9 @@ final class TenantIdentity {
 
   /** Started when the queue was found to lack a recorded id. */
   private CaptureClock.@Nullable Barrier lostIdBarrier;
+
+  /** The consecutive polls of {@link #lostIdBarrier} that found a shard under pressure. */
+  private int pressurePollCount;
 
   /** A {@link SpoolState#lastIncarnation} that no recorded one exceeded; -1 if there is none. */
   private long verifiedIncarnation = -1;
@@ -93,11 +99,14 @@ final class TenantIdentity {
   private boolean prepareLostId(TenantSpool queue, long incarnation) throws IOException {
     if (lostIdBarrier == null) {
       lostIdBarrier = captureClock.startBarrier(name);
+      pressurePollCount = 0;
     }
     boolean caughtUp = lostIdBarrier.poll().isPresent();
     // Capture cannot pass the barrier if unsealed slices fill its shards.
-    if (!caughtUp
-        && shards.getView().getLargestShardBytes() <= shards.getBudget().getSealPressureBytes()) {
+    boolean hasPressure =
+        shards.getView().getLargestShardBytes() > shards.getBudget().getSealPressureBytes();
+    pressurePollCount = hasPressure ? pressurePollCount + 1 : 0;
+    if (!caughtUp && pressurePollCount < MAX_PRESSURE_POLL_COUNT) {
       return false;
     }
     long time = shards.getView().getProgress(name).time();
