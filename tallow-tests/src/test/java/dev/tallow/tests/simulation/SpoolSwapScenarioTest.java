@@ -20,7 +20,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant's mode or id changes, and a copy from before that replaces the spool. */
 @ExtendWith(SimulationLogging.class)
@@ -59,6 +58,31 @@ class SpoolSwapScenarioTest {
               30_000,
               () -> simulation.spoolSwap.swapStore(simulation.cluster::restoreServerRecords));
           scheduler.schedule(79_000, () -> assertMode(simulation, expectedMode));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseOutlastsADropOrAnExclusion(boolean dropsNamespace) {
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          simulation.onceExcluded.add(TENANT);
+          scheduler.schedule(15_000, () -> setMode(simulation, Mode.PAUSED));
+          if (dropsNamespace) {
+            scheduler.schedule(20_000, () -> simulation.cluster.dropNamespace(TENANT));
+          } else {
+            scheduler.schedule(20_000, () -> simulation.setExcluded(TENANT));
+            scheduler.schedule(25_000, () -> simulation.setExcluded());
+          }
+          scheduler.schedule(
+              50_000,
+              () -> {
+                assertMode(simulation, Mode.PAUSED);
+                assertThat(openQueue(simulation).refresh().queue()).isNotEmpty();
+                setMode(simulation, Mode.ACTIVE);
+              });
         });
   }
 
@@ -157,9 +181,6 @@ class SpoolSwapScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the source ships nothing for an id that has ended",
-      withExceptions = AssertionError.class)
   void dropThatAnOlderRepositoryLacksEndsTheTenant() throws IOException {
     AtomicReference<Simulation> finished = new AtomicReference<>();
     Simulation.run(
