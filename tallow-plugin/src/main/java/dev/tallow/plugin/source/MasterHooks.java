@@ -20,7 +20,6 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableState;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessorEnvironment;
-import org.apache.hadoop.hbase.coprocessor.MasterObserver;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.AbstractStateMachineTableProcedure;
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * Writes DDL to the journal. Table operations use procedure-level hooks, which HBase runs after its
  * own validation and runs again after a crash.
  */
-final class MasterHooks implements MasterObserver {
+final class MasterHooks extends RegionBoundaryHooks {
   private static final long DIRECTORY_TIMEOUT_MILLIS = 10_000;
 
   private final MasterServices master;
@@ -290,35 +289,6 @@ final class MasterHooks implements MasterObserver {
   }
 
   @Override
-  public void postCompletedSplitRegionAction(
-      ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo first, RegionInfo second) {
-    recordRegion(second);
-  }
-
-  @Override
-  public void postCompletedMergeRegionsAction(
-      ObserverContext<MasterCoprocessorEnvironment> context,
-      RegionInfo[] parents,
-      RegionInfo merged) {
-    recordRegion(merged);
-  }
-
-  /** No row depends on the record, so a failure is no loss. */
-  private void recordRegion(RegionInfo region) {
-    if (ServerRecorder.isProtected(region)) {
-      Hook.runGuarded(
-          () ->
-              getJournal()
-                  .append(
-                      Kind.DEFINE_REGION,
-                      region.getTable(),
-                      region.getStartKey(),
-                      region.getEndKey()),
-          cause -> {});
-    }
-  }
-
-  @Override
   public void preTruncateRegionAction(
       ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
     runTruncateRegionHook(region, (intent, cause) -> getJournal().beginInvalidation(intent, cause));
@@ -497,6 +467,7 @@ final class MasterHooks implements MasterObserver {
     return namespace.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR);
   }
 
+  @Override
   synchronized MasterJournal getJournal() {
     if (journal == null) {
       try {
