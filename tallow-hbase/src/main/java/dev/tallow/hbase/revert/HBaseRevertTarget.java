@@ -12,6 +12,7 @@ import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.plugin.source.RegionFence;
 import dev.tallow.remote.revert.RevertSpec;
 import dev.tallow.remote.revert.RevertTarget;
 import dev.tallow.remote.revert.RowHistory;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -31,10 +33,13 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.CompoundConfiguration;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.CheckAndMutateResult;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.RegionReplicaUtil;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Row;
@@ -240,7 +245,24 @@ public final class HBaseRevertTarget implements RevertTarget {
   }
 
   @Override
-  public List<Boolean> writeRows(List<RowRevert> rows) throws IOException {
+  public RowWriter openWriter() throws IOException {
+    NavigableMap<byte[], HRegionLocation> regions = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    try (RegionLocator locator = site.getConnection().getRegionLocator(name)) {
+      for (HRegionLocation location : locator.getAllRegionLocations()) {
+        if (location != null && RegionReplicaUtil.isDefaultReplica(location.getRegion())) {
+          regions.put(location.getRegion().getStartKey(), location);
+        }
+      }
+    }
+    if (!regions.containsKey(HConstants.EMPTY_START_ROW)) {
+      throw new IOException("hbase:meta lacks the first region of table " + name);
+    }
+    return rows -> writeRows(rows, regions);
+  }
+
+  private List<Boolean> writeRows(
+      List<RowRevert> rows, NavigableMap<byte[], HRegionLocation> regionsByStartKey)
+      throws IOException {
     if (rows.isEmpty()) {
       return List.of();
     }
@@ -252,7 +274,12 @@ public final class HBaseRevertTarget implements RevertTarget {
       }
       List<Row> writes = new ArrayList<>();
       for (RowRevert row : rows) {
-        writes.add(ConditionalWrites.createWrite(row, descriptor));
+        Row write = ConditionalWrites.createWrite(row, descriptor);
+        HRegionLocation region =
+            Objects.requireNonNull(regionsByStartKey.floorEntry(row.row())).getValue();
+        ConditionalWrites.listMutations(write)
+            .forEach(mutation -> RegionFence.bindMutation(mutation, region));
+        writes.add(write);
       }
       // Table.checkAndMutate sends a list of one write without its cells' tags.
       Object[] results = new Object[writes.size()];

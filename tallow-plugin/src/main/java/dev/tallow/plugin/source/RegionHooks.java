@@ -191,6 +191,8 @@ final class RegionHooks extends VersionLimitObserver {
       MiniBatchOperationInProgress<Mutation> batch)
       throws DoNotRetryIOException, RegionTooBusyException {
     checkFence();
+    Hook.runGuarded(
+        () -> RegionFence.checkBatch(batch, region), DoNotRetryIOException.class, cause -> {});
     fileChanges.completeRecovery();
     if (isEnabled()) {
       Hook.runGuarded(() -> lockBatch(batch), RegionTooBusyException.class, this::recordLoss);

@@ -126,7 +126,7 @@ public final class JobDirectory<S> {
     return listRecentSpecs(filter, MAX_LISTED_JOBS);
   }
 
-  List<S> listRecentSpecs(Predicate<S> filter, int maxCount) throws IOException {
+  public List<S> listRecentSpecs(Predicate<S> filter, int maxCount) throws IOException {
     Set<String> activeIds = Set.copyOf(listActive());
     NavigableSet<String> ids = new TreeSet<>(activeIds);
     ids.addAll(listStored());

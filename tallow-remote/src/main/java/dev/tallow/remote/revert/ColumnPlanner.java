@@ -6,6 +6,7 @@ import static dev.tallow.remote.revert.Tombstones.masks;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Range;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
@@ -44,19 +45,28 @@ final class ColumnPlanner {
    *
    * @param range the reverted range
    * @param logEnd the columns' later logs have every change up to this time
+   * @param laterDropTimes see {@link RevertRange}
    */
-  record Bounds(RevertTag range, long logEnd, long now, long maxCellBytes) {}
+  record Bounds(
+      RevertTag range,
+      long logEnd,
+      long now,
+      long maxCellBytes,
+      List<PreviousRevert> previousReverts,
+      Multimap<ByteBuffer, Long> laterDropTimes) {}
 
   private ColumnPlanner(
       RowHistory.Column history,
       Map<Cell, RevertTag> revertTags,
+      List<PreviousRevert> previousReverts,
       TableSchema.Family family,
       RevertTarget.CurrentRow current,
       Bounds bounds) {
     this.history = history;
     this.family = family;
     this.later =
-        LaterChanges.analyzeLog(history, revertTags, bounds.range(), family.newVersionBehavior());
+        LaterChanges.analyzeLog(
+            history, revertTags, previousReverts, bounds.range(), family.newVersionBehavior());
     this.bounds = bounds;
     // Only a bulk load writes at Long.MAX_VALUE, and only a truncation or drop removes such a put.
     boolean storesGreatest = current.stored().stream().anyMatch(ColumnPlanner::isGreatestPut);
@@ -76,6 +86,10 @@ final class ColumnPlanner {
     ColumnIndex stored = new ColumnIndex(current.stored());
     List<ColumnRevert> columns = new ArrayList<>();
     RowRevert.Marker marker = null;
+    List<PreviousRevert> previousReverts =
+        bounds.previousReverts().stream()
+            .filter(revert -> revert.rows().contains(history.row()))
+            .toList();
     for (RowHistory.Column column : history.columns()) {
       TableSchema.Family family = schema.findFamily(column.family()).orElse(null);
       if (family == null) {
@@ -86,7 +100,7 @@ final class ColumnPlanner {
               visible.listCells(column.family(), column.qualifier()),
               stored.listCells(column.family(), column.qualifier()));
       ColumnPlanner planner =
-          new ColumnPlanner(column, history.revertTags(), family, cells, bounds);
+          new ColumnPlanner(column, history.revertTags(), previousReverts, family, cells, bounds);
       ColumnRevert plan = planner.planColumn().orElse(null);
       if (plan == null) {
         continue;
@@ -110,11 +124,13 @@ final class ColumnPlanner {
   }
 
   private Optional<ColumnRevert> planColumn() {
-    if (later.isReverted()) {
+    if (later.isReverted()
+        || !bounds.laterDropTimes().get(ByteBuffer.wrap(family.name())).stream()
+            .allMatch(later.undoneTimes()::contains)) {
       return Optional.empty();
     }
     if (history.isOversized()
-        || history.revertedLog().stream()
+        || listPuts(history.revertedLog(), later.undonePuts()).stream()
             .anyMatch(put -> isGreatestPut(put) && !hasVersion(history.earlier(), put))) {
       return Optional.of(createPlan(ColumnRevert.Outcome.UNWRITABLE, List.of(), Set.of()));
     }

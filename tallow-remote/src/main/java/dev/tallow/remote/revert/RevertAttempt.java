@@ -62,9 +62,9 @@ final class RevertAttempt {
                 .formatted(spec.table(), Instant.ofEpochMilli(spec.from())));
       }
       boolean changesSchema =
-          spec.mode() == RevertSpec.Mode.APPLY && !range.clearedFamilies().isEmpty();
+          spec.mode() == RevertSpec.Mode.APPLY && !range.listRecreatedFamilies().isEmpty();
       if (changesSchema) {
-        target.prepareTable(table.getSchema(), table.getSplitKeys(), range.clearedFamilies());
+        target.prepareTable(table.getSchema(), table.getSplitKeys(), range.listRecreatedFamilies());
       }
       if (revertRows(state, table, range)) {
         if (changesSchema) {

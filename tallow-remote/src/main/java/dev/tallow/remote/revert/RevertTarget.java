@@ -42,9 +42,16 @@ public interface RevertTarget {
   /** Blocks until writes of {@code byteCount} bytes fit the link's budget. */
   void reserveBytes(long byteCount) throws IOException;
 
-  /**
-   * Changes each row atomically, if the columns that it restores or empties still have their {@link
-   * ColumnRevert#currentValue}. Returns for each row whether it was changed.
-   */
-  List<Boolean> writeRows(List<RowRevert> rows) throws IOException;
+  /** Returns a writer that fails for a region that opens after this call. */
+  RowWriter openWriter() throws IOException;
+
+  /** Writes to the regions that the table had at one time. */
+  @FunctionalInterface
+  interface RowWriter {
+    /**
+     * Changes each row atomically, if the columns that it restores or empties still have their
+     * {@link ColumnRevert#currentValue}. Returns for each row whether it was changed.
+     */
+    List<Boolean> writeRows(List<RowRevert> rows) throws IOException;
+  }
 }

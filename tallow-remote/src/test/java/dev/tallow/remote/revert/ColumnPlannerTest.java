@@ -3,6 +3,7 @@ package dev.tallow.remote.revert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMultimap;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
@@ -30,7 +31,8 @@ class ColumnPlannerTest {
           new TableSchema.Family(
               NAME, 2, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false));
   private static final RevertTag RANGE = new RevertTag(50, 100, 110, 0, 0);
-  private static final ColumnPlanner.Bounds BOUNDS = new ColumnPlanner.Bounds(RANGE, 120, 200, 50);
+  private static final ColumnPlanner.Bounds BOUNDS =
+      new ColumnPlanner.Bounds(RANGE, 120, 200, 50, List.of(), ImmutableMultimap.of());
 
   @Test
   void maskedVersionsMoveAboveEveryTombstoneInTheirOrder() {

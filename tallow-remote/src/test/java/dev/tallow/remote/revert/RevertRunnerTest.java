@@ -11,6 +11,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
@@ -28,7 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs whole jobs on a repository, with faults at exact steps. */
 class RevertRunnerTest {
@@ -82,24 +84,28 @@ class RevertRunnerTest {
     assertThat(source.hasTable).isFalse();
   }
 
-  @Test
-  void putsThatReachARecreatedNamespaceAreDeletedAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noPutReachesARecreatedNamespace(boolean isWriterOpen) throws IOException {
     RevertSpec spec = submitJob(putColumns(1), deleteRow());
-    source.beforeWrite =
+    ScriptedSource.Hook recreation =
         () -> {
           source.dropTable();
           source.logOperation(new Operation.DropNamespace());
           source.hasTable = true;
         };
+    if (isWriterOpen) {
+      source.beforeWrite = recreation;
+      assertThatThrownBy(() -> runJob(spec)).hasMessage("the region has reopened");
+    } else {
+      source.beforeOpen = recreation;
+    }
 
     assertThat(runJob(spec).error()).contains("namespace acme was dropped");
     assertThat(source.puts).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a revert that wrote nothing to a column leaves no trace in it",
-      withExceptions = AssertionError.class)
   void revertsOfAdjacentRangesUndoARepeatedDelete() throws IOException {
     long start = putColumns(1);
     long middle = deleteRow();
@@ -109,6 +115,37 @@ class RevertRunnerTest {
     runJob(submitJob(start, middle));
 
     assertThat(source.puts).hasSize(1);
+  }
+
+  @Test
+  void deleteStaysIfItsRevertWasADryRunCoveredOtherRowsOrWasUndone() throws IOException {
+    long start = putColumns(1);
+    long middle = deleteRow();
+    long end = deleteRow();
+    runJob(submitJob(middle, end));
+    runJob(submitJob(end, source.sealSegment()));
+    runJob(submitJob(middle, end, KeyRange.ALL, RevertSpec.Mode.DRY_RUN));
+    runJob(submitJob(middle, end, new KeyRange(Cell.EMPTY, ROW), RevertSpec.Mode.APPLY));
+    submitJob(middle, end);
+
+    assertThat(runJob(submitJob(start, middle)).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(source.puts).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterDropOfAFamilyStaysUnlessItWasReverted(boolean isDropReverted) throws IOException {
+    long start = putColumns(1);
+    long middle = deleteRow();
+    source.logOperation(new Operation.AlterTable(new TableSchema("t", Cell.EMPTY, List.of())));
+    source.logOperation(new Operation.AlterTable(ScriptedSource.SCHEMA));
+    long end = source.sealSegment();
+    if (isDropReverted) {
+      runJob(submitJob(middle, end));
+    }
+
+    assertThat(runJob(submitJob(start, middle)).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(source.puts).hasSize(isDropReverted ? 1 : 0);
   }
 
   @Test
@@ -264,12 +301,14 @@ class RevertRunnerTest {
   }
 
   private RevertSpec submitJob(long from, long to) throws IOException {
+    return submitJob(from, to, KeyRange.ALL, RevertSpec.Mode.APPLY);
+  }
+
+  private RevertSpec submitJob(long from, long to, KeyRange rows, RevertSpec.Mode mode)
+      throws IOException {
     time.incrementAndGet();
     RevertSpec spec =
-        reverts
-            .submitJob(
-                new Reverts.Request("acme", "t", from, to, KeyRange.ALL, RevertSpec.Mode.APPLY))
-            .spec();
+        reverts.submitJob(new Reverts.Request("acme", "t", from, to, rows, mode)).spec();
     source.sealSegment();
     return spec;
   }

@@ -51,6 +51,10 @@ final class ScriptedSource implements RevertTarget {
 
   Hook afterWrite = () -> {};
 
+  /** Runs once, as the next writer opens. */
+  Hook beforeOpen = () -> {};
+
+  private int dropCount;
   private final Storage storage;
   private final TenantCatalog catalog;
   private final AtomicLong time;
@@ -91,6 +95,7 @@ final class ScriptedSource implements RevertTarget {
     logOperation(new Operation.DropTable(SCHEMA.name()));
     puts.clear();
     hasTable = false;
+    dropCount++;
   }
 
   /** Applies and logs one WAL entry. */
@@ -170,7 +175,14 @@ final class ScriptedSource implements RevertTarget {
   }
 
   @Override
-  public List<Boolean> writeRows(List<RowRevert> rows) throws IOException {
+  public RowWriter openWriter() throws IOException {
+    beforeOpen.runHook();
+    beforeOpen = () -> {};
+    int expectedDropCount = dropCount;
+    return rows -> writeRows(rows, expectedDropCount);
+  }
+
+  private List<Boolean> writeRows(List<RowRevert> rows, int expectedDropCount) throws IOException {
     if (rows.isEmpty()) {
       return List.of();
     }
@@ -178,6 +190,9 @@ final class ScriptedSource implements RevertTarget {
     beforeWrite = () -> {};
     afterWrite = () -> {};
     hooks.get(0).runHook();
+    if (dropCount != expectedDropCount) {
+      throw new IOException("the region has reopened");
+    }
     for (RowRevert row : rows) {
       List<Cell> cells = new ArrayList<>(row.tombstones());
       row.columns().forEach(column -> cells.addAll(column.puts()));
