@@ -38,8 +38,6 @@ Not checked: storage swaps, damage, clocks, kills of a NameNode, of ZooKeeper or
 - A server with a heap of 2 GiB ran out of memory with cells of 9 MB, during a standby step, a full and two restores. Restores and fulls reserve nothing from `HeapBudget`.
 - After a split, a snapshot, a clone and a truncation, a tenant's snapshot lacked a store file, and Tallow's snapshots of the clone kept failing. Stock HBase may be the cause.
 - A MOB reference without its file, which the source cannot read either, restarts a table full without end.
-- A long full that ended inside a table's gap reported `rebaseline_complete`.
-- The S3 SDK does not retry a truncated listing, so the API call gets status 503.
 - The standby's plugin does not hide snapshots from a promoted copy's space quota.
 - `StandbyApplier.isPromotedThrough` needs a net segment without operations, so a master's start during an outage should make a promotion reload the standby.
 - A bulk load into a table with its own master key, and a drop before an agent reads it, may stall the tenant.
