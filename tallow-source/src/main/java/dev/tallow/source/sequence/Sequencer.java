@@ -109,7 +109,7 @@ public final class Sequencer implements CaptureClock {
     this.settings = settings;
     this.ownership = ownership;
     this.clock = clock;
-    this.builder = new SegmentBuilder(storage, shards, source, executors);
+    this.builder = new SegmentBuilder(storage, shards, source, executors, clock);
     this.exchange =
         new PartExchange(
             storage,
