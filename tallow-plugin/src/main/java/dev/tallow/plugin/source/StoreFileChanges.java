@@ -232,8 +232,7 @@ final class StoreFileChanges {
     if (limit == null) {
       return scanner;
     }
-    PurgeRecorder purge =
-        new PurgeRecorder(store, request, scanner, recorder.get(), limit, services::isAborted);
+    PurgeRecorder purge = new PurgeRecorder(store, request, scanner, recorder.get(), limit);
     purges.put(request, purge);
     return purge;
   }
