@@ -3,6 +3,7 @@ package dev.tallow.tests.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
@@ -14,11 +15,13 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.HeapBudget;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.restore.RestoreContext;
+import dev.tallow.remote.restore.RestoreJob;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreRunner;
 import dev.tallow.remote.restore.RestoreScheduler;
@@ -40,9 +43,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -136,6 +141,39 @@ class RestoreFaultTest {
       assertThat(tasks.newExecutor("termination", 1).awaitTermination(1, TimeUnit.MINUTES))
           .isTrue();
     }
+  }
+
+  @Test
+  void onlyARangeWithHugeCellsWaitsForTheServersHeapBudget() throws Exception {
+    RestoreRunner runner = new RestoreRunner(context, Runnable::run);
+    String smallId = submitRestore(RestoreRequest.Site.REMOTE);
+    chain.appendCells("t", List.of(ChainBuilder.createPut("r", "f", "q", 2, new byte[5_000_000])));
+    String largeId = submitRestore(RestoreRequest.Site.REMOTE);
+    runner.advanceJob(smallId);
+    runner.advanceJob(largeId);
+    FutureTask<?> largeLoad =
+        new FutureTask<>(
+            () -> {
+              runner.loadRange(new RestoreRunner.Step(largeId, RestoreJob.Phase.LOADING, 0));
+              return null;
+            });
+    Thread thread = new Thread(largeLoad);
+
+    try (var unused = HeapBudget.RANGES.reserveBytes(Long.MAX_VALUE)) {
+      thread.start();
+      await().forever().until(() -> largeLoad.isDone() || isWaitingForHeap(thread));
+      runner.loadRange(new RestoreRunner.Step(smallId, RestoreJob.Phase.LOADING, 0));
+      assertThat(restores.getJob(smallId).rowCount()).isOne();
+      assertThat(restores.getJob(largeId).rowCount()).isZero();
+    }
+
+    largeLoad.get();
+    assertThat(restores.getJob(largeId).rowCount()).isOne();
+  }
+
+  private static boolean isWaitingForHeap(Thread thread) {
+    return Stream.of(thread.getStackTrace())
+        .anyMatch(frame -> frame.getClassName().equals(HeapBudget.class.getName()));
   }
 
   @Test
