@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.ForwardingScanner;
+import dev.tallow.plugin.PrivateField;
 import dev.tallow.plugin.source.PendingChanges.PurgeIntent;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -249,8 +250,7 @@ final class PurgeRecorder extends ForwardingScanner {
   }
 
   private boolean holdsInputFiles() throws ReflectiveOperationException {
-    Field field = HStore.class.getDeclaredField("filesCompacting");
-    field.setAccessible(true);
+    Field field = PrivateField.STORE_COMPACTING_FILES.getField();
     List<?> files = (List<?>) field.get(store);
     synchronized (files) {
       return !Collections.disjoint(files, request.getFiles());
