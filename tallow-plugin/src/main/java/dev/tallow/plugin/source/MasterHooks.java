@@ -11,7 +11,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -43,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * Writes DDL to the journal. Table operations use procedure-level hooks, which HBase runs after its
  * own validation and runs again after a crash.
  */
-final class MasterHooks extends RegionBoundaryHooks {
+final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks {
   private static final long DIRECTORY_TIMEOUT_MILLIS = 10_000;
 
   private final MasterServices master;
@@ -51,6 +50,11 @@ final class MasterHooks extends RegionBoundaryHooks {
 
   MasterHooks(MasterServices master) {
     this.master = master;
+  }
+
+  @Override
+  public MasterServices getMaster() {
+    return master;
   }
 
   /** Namespace hooks are not persisted, so a previous master may have skipped some. */
@@ -70,7 +74,9 @@ final class MasterHooks extends RegionBoundaryHooks {
 
   @Override
   public void preCreateNamespace(
-      ObserverContext<MasterCoprocessorEnvironment> context, NamespaceDescriptor namespace) {
+      ObserverContext<MasterCoprocessorEnvironment> context, NamespaceDescriptor namespace)
+      throws IOException {
+    ReplacementGuard.checkAttempt(master);
     runHook(namespace.getName(), () -> recordDropIfMissing(namespace.getName()));
   }
 
@@ -197,30 +203,14 @@ final class MasterHooks extends RegionBoundaryHooks {
   @Override
   public void preDisableTable(
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
-    checkReplacer(table);
+    ReplacementGuard.checkDrop(master, table);
   }
 
   @Override
   public void preDeleteTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
       throws IOException {
-    checkReplacer(table);
+    ReplacementGuard.checkDrop(master, table);
     SettingsRecorder.saveSettings(master, table.getNamespaceAsString());
-  }
-
-  /** Keeps an agent that was paused during a failback from dropping the new tables. */
-  private void checkReplacer(TableName table) throws IOException {
-    boolean refused;
-    try {
-      refused =
-          ClusterFlags.isReplacerCall()
-              && !new ClusterFlags(master.getConfiguration())
-                  .isReplaceable(table.getNamespaceAsString());
-    } catch (RuntimeException | Error e) {
-      throw new IOException("cannot tell whether a failback is replacing table " + table, e);
-    }
-    if (refused) {
-      throw new DoNotRetryIOException("no failback is replacing table " + table);
-    }
   }
 
   @Override
@@ -264,6 +254,8 @@ final class MasterHooks extends RegionBoundaryHooks {
     postCompletedEnableTableAction(context, table);
     completeIntent(TruncateTableProcedure.class, table);
     runHook(table, () -> getJournal().clearRaises(table));
+    // A standby creates the table again, which deletes its grants.
+    redefineGrants(table);
   }
 
   @Override
@@ -319,8 +311,10 @@ final class MasterHooks extends RegionBoundaryHooks {
   public void preRestoreSnapshot(
       ObserverContext<MasterCoprocessorEnvironment> context,
       SnapshotDescription snapshot,
-      TableDescriptor descriptor) {
+      TableDescriptor descriptor)
+      throws IOException {
     TableName table = descriptor.getTableName();
+    ReplacementGuard.checkDefinition(master, table);
     String cause = "snapshot " + snapshot.getName() + " was restored";
     runHook(
         table,

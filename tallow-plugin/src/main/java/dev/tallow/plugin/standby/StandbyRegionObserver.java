@@ -92,8 +92,12 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
     gate.beginWrite(context.getEnvironment());
     cut.pinIfDue(context.getEnvironment().getRegion());
     if (Fence.findCallerSession() == null && gate.getFence(context.getEnvironment()) != null) {
+      StaleTombstoneGuard guard = gate.getTombstoneGuard();
       for (int index = 0; index < batch.size(); index++) {
         CellTypes.normalizePuts(batch.getOperation(index));
+        if (guard != null) {
+          guard.checkMutation(batch.getOperation(index));
+        }
       }
     }
   }
@@ -123,6 +127,10 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
           context.getEnvironment().getRegion().getReadOnlyConfiguration(), files);
     }
     gate.beginWrite(context.getEnvironment());
+    StaleTombstoneGuard guard = gate.getTombstoneGuard();
+    if (guard != null && Fence.findCallerSession() == null) {
+      guard.checkBulkLoad(files);
+    }
     cut.beginBulkLoad(context.getEnvironment().getRegion());
   }
 

@@ -153,22 +153,36 @@ public final class StandbyApplier implements Closeable {
     StandbyState standby = state.standby();
 
     return standby.isFinal()
-        || (state.dropped() && isHeldAtSyncPoint(state))
+        || (state.dropped() && isHeldAtSyncPoint(state) && !isKeptAfterDrop(state))
         || (!standby.promotionRequested()
             && (isHeldAtSyncPoint(state) || standby.phase() == Phase.DISABLED));
   }
 
-  /** Outside phase FOLLOWING, only a new baseline could end a pending step. */
-  private static boolean isHeldAtSyncPoint(CatalogState state) {
+  /** The log of a dropped namespace drops every table, so only its present copy can be promoted. */
+  private static boolean isKeptAfterDrop(CatalogState state) {
     StandbyState standby = state.standby();
-    return state.controls().hold() != null
-        && (!standby.hasPendingStep() || standby.phase() != Phase.FOLLOWING)
+    return state.dropped()
+        && standby.skipsLoads()
+        && StandbyStatus.compute(state).syncPoint() > 0
+        && isAtSyncPoint(standby);
+  }
+
+  /** Outside phase FOLLOWING, only a new baseline could end a pending step. */
+  private static boolean isAtSyncPoint(StandbyState standby) {
+    return (!standby.hasPendingStep() || standby.phase() != Phase.FOLLOWING)
         && standby.progress() == null;
+  }
+
+  private static boolean isHeldAtSyncPoint(CatalogState state) {
+    return state.controls().hold() != null && isAtSyncPoint(state.standby());
   }
 
   /** Also ends phase FOLLOWING if the log cannot continue it. */
   private Optional<Work> selectWork(CatalogState state) throws IOException {
     StandbyState standby = state.standby();
+    if (isKeptAfterDrop(state)) {
+      return Optional.of(() -> promoteCopy(standby, StandbyStatus.computeAppliedTime(state)));
+    }
     if (state.dropped() && state.controls().hold() == null) {
       return selectDrop();
     }
@@ -316,7 +330,8 @@ public final class StandbyApplier implements Closeable {
           .setTableEnabled(
               table, StaleTableState.isEnabled(catalog.getState(), content, table, cut));
     }
-    copy.getReplica().promote(settings);
+    copy.getReplica()
+        .promote(settings, standby.skipsLoads() ? content.tombstones().maxStaleTimestamp() : -1);
     StandbyControl.recordPromotion(catalog, copy.getEpoch(), context.clock().millis());
     return false;
   }

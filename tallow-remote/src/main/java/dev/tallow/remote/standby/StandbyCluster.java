@@ -34,6 +34,9 @@ public interface StandbyCluster {
   /** Returns the records of a job. Ids sort in the order in which a tenant's jobs begin. */
   JobRecords openJob(TenantId tenant, String jobId);
 
+  /** Makes a frozen copy writable under {@code epoch}, which must exceed its fence's. */
+  void unfreezeCopy(TenantId tenant, long epoch) throws IOException;
+
   /** Drops the tenant's namespace, unless it is promoted or belongs to another incarnation. */
   default void eraseStandby(TenantId tenant) throws IOException, InterruptedException {
     Holder holder = inspect(tenant.name()).orElse(null);
@@ -44,14 +47,19 @@ public interface StandbyCluster {
     }
   }
 
-  /** Who holds a namespace, which tables it has, its greatest mark or zero, and its last target. */
+  /**
+   * Who holds a namespace, which tables it has, its greatest mark or zero, and its last target.
+   *
+   * @param frozenBranch the incarnation of the branch whose failback froze the copy, or zero
+   */
   record Holder(
       long incarnation,
       long epoch,
       boolean promoted,
       Set<String> tables,
       long mark,
-      Target target) {}
+      Target target,
+      long frozenBranch) {}
 
   /**
    * The standby's own record of how far it was written, which a repository cannot take back.

@@ -32,6 +32,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** What may replace or delete a standby copy, decided against a cluster that records its calls. */
 class StandbyProtectionTest {
@@ -44,6 +46,7 @@ class StandbyProtectionTest {
   private Predecessors predecessors;
   private long syncPoint;
   private long fencedEpoch = 1;
+  private long frozenBranch;
 
   @BeforeEach
   void createCopy(@TempDir Path directory) throws IOException {
@@ -109,6 +112,77 @@ class StandbyProtectionTest {
   }
 
   @Test
+  void heldCopyOfADroppedNamespaceIsPromotedAtItsSyncPoint() throws Exception {
+    holdTenant();
+    fixture.time.addAndGet(1_000);
+    appendOperation(new Operation.DropTable(TABLE));
+    dropNamespace();
+    assertThatThrownBy(() -> StandbyControl.requestPromotion(fixture.catalog))
+        .hasMessageContaining("--keep-copy");
+
+    StandbyControl.requestPromotionWithoutLoads(fixture.catalog);
+    runApplierOnce();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(getStandby().watermark()).isEqualTo(syncPoint);
+    assertThat(replicaCalls).contains("promote").doesNotContain("dropTable", "dropNamespace");
+  }
+
+  @Test
+  void releaseKeepsADroppedCopyWhosePromotionWasRequested() throws Exception {
+    holdTenant();
+    dropNamespace();
+    StandbyControl.requestPromotionWithoutLoads(fixture.catalog);
+    fixture.repository.open(TENANT).setHold(null);
+
+    runApplierOnce();
+
+    assertThat(replicaCalls).contains("promote").doesNotContain("dropNamespace");
+  }
+
+  @Test
+  void frozenCopyWhosePromotionTheRepositoryLostIsNotReloaded() throws Exception {
+    fencedEpoch = 9;
+    frozenBranch = 7;
+
+    assertThatThrownBy(this::runApplierOnce).hasMessageContaining("standby promote " + TENANT);
+    assertThat(replicaCalls).isEmpty();
+
+    StandbyControl.requestPromotion(fixture.catalog);
+    runApplierOnce();
+    assertThat(replicaCalls).containsExactly("unfreezeCopy");
+  }
+
+  @Test
+  void frozenCopyIsReloadedAfterItsFailback() throws Exception {
+    fencedEpoch = 9;
+    frozenBranch = 7;
+    var divergence = new Controls.Divergence(new TenantId(TENANT.name(), frozenBranch), 1, 2);
+    fixture.catalog.updateControls(controls -> controls.withDivergence(divergence));
+    setStandby(Phase.NEEDS_BASELINE, 0, 0);
+
+    runApplierOnce();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.BASELINING);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FOLLOWING", "NEEDS_BASELINE"})
+  void pendingPromotionOfAnOlderRepositoryNeedsANewRequest(Phase phase) throws Exception {
+    setStandby(phase, syncPoint, syncPoint);
+    StandbyControl.requestPromotion(fixture.catalog);
+    fencedEpoch = 9;
+
+    for (int pass = 0; pass < 3; pass++) {
+      runApplierOnce();
+    }
+    assertThat(getStandby().promotionRequested()).isFalse();
+    assertThat(replicaCalls).doesNotContain("promote");
+
+    assertThat(getStandby().epoch()).isGreaterThan(9);
+  }
+
+  @Test
   void recreatedNamespaceWaitsForTheReleaseOfAHeldCopy() throws IOException {
     holdTenant();
     dropNamespace();
@@ -118,6 +192,8 @@ class StandbyProtectionTest {
     assertThat(fixture.repository.open(SUCCESSOR).refresh().standby().error()).contains("on hold");
     assertThatThrownBy(() -> predecessors.selectTenantToPromote(SUCCESSOR))
         .hasMessageContaining("on hold");
+    assertThatThrownBy(() -> predecessors.selectTenantToPromote(TENANT))
+        .hasMessageContaining("now belongs to " + SUCCESSOR);
 
     fixture.repository.open(TENANT).setHold(null);
     assertThat(predecessors.blockStandby(SUCCESSOR)).isFalse();
@@ -252,13 +328,15 @@ class StandbyProtectionTest {
             false,
             Set.of(TABLE),
             Long.MAX_VALUE,
-            StandbyCluster.Target.NONE);
+            StandbyCluster.Target.NONE,
+            frozenBranch);
     return Reflection.newProxy(
         StandbyCluster.class,
         (proxy, method, arguments) ->
             switch (method.getName()) {
               case "inspect" -> Optional.of(holder);
               case "claim" -> claimReplica((long) arguments[1]);
+              case "unfreezeCopy" -> replicaCalls.add("unfreezeCopy");
               case "openJob" -> createJobRecords();
               default -> throw new UnsupportedOperationException(method.getName());
             });

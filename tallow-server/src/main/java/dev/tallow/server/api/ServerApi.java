@@ -16,6 +16,7 @@ import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.api.SiteApi;
 import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.server.ServerContext;
+import dev.tallow.server.recovery.PauseDetector;
 import dev.tallow.server.restore.RestoreService;
 import java.io.IOException;
 import java.time.Duration;
@@ -63,7 +64,8 @@ public final class ServerApi {
                 repository,
                 context.clock(),
                 context.site(),
-                new Predecessors(repository, context.storage()))
+                new Predecessors(repository, context.storage()),
+                PauseDetector.startDetector(context.tasks()))
             .listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     routes.addAll(DashboardRoutes.listRoutes());

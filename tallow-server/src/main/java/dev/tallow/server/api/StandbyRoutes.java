@@ -20,13 +20,18 @@ import dev.tallow.remote.standby.StandbyStatus;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Promotion;
 import dev.tallow.rpc.api.Route;
+import dev.tallow.server.recovery.PauseDetector;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 
 /** Promotes standby copies. The request is idempotent, so a client polls by repeating it. */
 record StandbyRoutes(
-    Repository catalog, InstantSource clock, HBaseSite site, Predecessors predecessors) {
+    Repository catalog,
+    InstantSource clock,
+    HBaseSite site,
+    Predecessors predecessors,
+    PauseDetector pauses) {
   List<Route> listRoutes() {
     return List.of(
         Route.ofPost(
@@ -44,6 +49,7 @@ record StandbyRoutes(
   private Promotion requestPromotion(ApiRequest request) throws IOException {
     TenantId tenant = predecessors.selectTenantToPromote(requireTenant(catalog, request));
     TenantCatalog tenantCatalog = catalog.open(tenant);
+    Runnable precondition = () -> pauses.requireRecent(request.getReceivedNanos());
     Branches branches = new Branches(catalog);
     CatalogState state = tenantCatalog.refresh();
     Failover failover = state.controls().failover();
@@ -58,7 +64,8 @@ record StandbyRoutes(
             "the promoted copy of tenant %s is missing at the remote site; restore it with 'tallow restore %1$s --latest --to-namespace %1$s --keep-ttl', or run 'tallow standby failback %1$s'"
                 .formatted(tenant.name()));
       }
-      failover = request.isSet("dry_run") ? failover : branches.revertFailback(tenant);
+      failover =
+          request.isSet("dry_run") ? failover : branches.revertFailback(tenant, precondition);
       // A branch's incarnation is the time of its promotion.
       return Promotion.of(
           tenant.name(),
@@ -70,15 +77,11 @@ record StandbyRoutes(
     }
     branches.reconcileOrigin(tenant);
     state = tenantCatalog.getState();
-    StandbyControl.checkPromotable(tenant, state);
     boolean keepsCopy = request.isSet("keep_copy") || state.standby().skipsLoads();
-    if (!keepsCopy) {
-      StandbyControl.checkProven(tenant, state);
-    }
-    if (!request.isSet("dry_run") && keepsCopy) {
-      StandbyControl.requestPromotionWithoutLoads(tenantCatalog);
-    } else if (!request.isSet("dry_run")) {
-      StandbyControl.requestPromotion(tenantCatalog);
+    if (request.isSet("dry_run")) {
+      StandbyControl.checkPromotable(tenant, state, keepsCopy);
+    } else {
+      StandbyControl.requestPromotion(tenantCatalog, keepsCopy, precondition);
     }
     boolean promoted = state.standby().phase() == StandbyState.Phase.PROMOTED;
     long syncPoint = StandbyStatus.compute(state).syncPoint();

@@ -63,8 +63,7 @@ public final class RecoveryService {
         () -> ADOPTION_INTERVAL,
         () -> adopter.adoptNamespaces(context.listOwnedTenants()));
     tasks.repeat("hold-records", () -> HOLD_INTERVAL, repository.getHoldRecords()::loadEntries);
-    PauseDetector pauses = new PauseDetector(System::nanoTime);
-    tasks.repeat("pause-detector", () -> PauseDetector.TICK_INTERVAL, pauses::recordTick);
+    PauseDetector pauses = PauseDetector.startDetector(tasks);
     return new RecoveryRoutes(
             context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT), pauses)
         .listRoutes();

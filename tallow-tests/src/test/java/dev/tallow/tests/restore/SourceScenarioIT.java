@@ -277,6 +277,10 @@ class SourceScenarioIT extends RestoreScenarioBase {
         .contains("bob")
         .doesNotContain("ann");
 
+    admin.disableTable(table);
+    admin.truncateTable(table, true);
+    tenant.recordSyncedCut();
+    assertThat(listGrants("secured")).contains(kept);
     TableDescriptor descriptor = admin.getDescriptor(table);
     admin.disableTable(table);
     admin.deleteTable(table);

@@ -35,6 +35,8 @@ import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
+import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
+import org.apache.hadoop.hbase.quotas.SpaceViolationPolicy;
 import org.apache.hadoop.hbase.quotas.ThrottleType;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
@@ -51,6 +53,8 @@ class ThrottledCopyIT {
               .withServers(0)
               .withRegionServers(1)
               .withSiteProperty(Site.SOURCE, "hbase.quota.enabled", "true")
+              .withSiteProperty(Site.REMOTE, "hbase.master.quotas.snapshot.chore.delay", "1000")
+              .withSiteProperty(Site.REMOTE, "hbase.master.quotas.snapshot.chore.period", "1000")
               .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true"));
 
   private static final TenantId TENANT = new TenantId("throttled", 1);
@@ -102,9 +106,38 @@ class ThrottledCopyIT {
       copies.markPromoted(TENANT, 1);
       var source = new HBaseCutSource(site, () -> SETTINGS, InstantSource.system());
       assertThat(source.takeCut(TENANT.name(), 0).tables()).hasSize(1);
-      copies.freezeCopy(TENANT, 3);
+      copies.freezeCopy(TENANT, 3, new TenantId(TENANT.name(), 7));
 
       assertThat(copies.findFence(TENANT.name()).orElseThrow().promoted()).isFalse();
+      assertThat(standby.inspect(TENANT.name()).orElseThrow().frozenBranch()).isEqualTo(7);
+      assertThat(NamespaceSettingsConverter.read(site.getConnection(), TENANT.name()).properties())
+          .isEmpty();
+      standby.claim(TENANT, 4).close();
+      assertThat(standby.inspect(TENANT.name()).orElseThrow().frozenBranch()).isZero();
+    }
+  }
+
+  @Test
+  void snapshotOfAPromotedCopyCountsAgainstNoSpaceQuota() throws Exception {
+    TableName table = TableName.valueOf("limited");
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      admin.createTable(
+          TableDescriptorBuilder.newBuilder(table)
+              .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY))
+              .build());
+      admin.setQuota(
+          QuotaSettingsFactory.limitTableSpace(table, 1L << 30, SpaceViolationPolicy.NO_WRITES));
+
+      admin.snapshot("tallow-promoted-0123456789abcdef", table);
+      admin.snapshot("own", table);
+
+      assertThat(
+              await()
+                  .atMost(Duration.ofMinutes(2))
+                  .until(
+                      () -> QuotaTableUtil.getTableSnapshots(admin.getConnection()).get(table),
+                      names -> names.contains("own")))
+          .containsExactly("own");
     }
   }
 
@@ -126,7 +159,7 @@ class ThrottledCopyIT {
       replica.applySettings(expected);
       assertThat(NamespaceSettingsConverter.read(connection, namespace).quotas()).isEmpty();
 
-      replica.promote(null);
+      replica.promote(null, -1);
 
       NamespaceSettings promoted = NamespaceSettingsConverter.read(connection, namespace);
       assertThat(promoted.quotas()).isNotEmpty().isEqualTo(quotas);
