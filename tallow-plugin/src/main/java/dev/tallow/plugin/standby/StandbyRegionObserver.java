@@ -3,6 +3,7 @@ package dev.tallow.plugin.standby;
 import com.google.protobuf.Service;
 import dev.tallow.plugin.CompactedFiles;
 import dev.tallow.plugin.CompactionOptions;
+import dev.tallow.plugin.CoprocessorReload;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.InMemoryFlushSuspension;
 import dev.tallow.plugin.LoadedFamilies;
@@ -56,7 +57,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   private final CutPin cut = new CutPin();
   private final CompactedFiles compactedFiles = new CompactedFiles();
   private final InMemoryFlushSuspension flushSuspension = new InMemoryFlushSuspension();
-  private final Optional<RegionObserver> observer =
+  private volatile Optional<RegionObserver> observer =
       Optional.of(
           GuardedObserver.wrapObserver(
               PluginLinkage.findFault(getClass())
@@ -70,6 +71,10 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   @SuppressWarnings("rawtypes")
   public void start(CoprocessorEnvironment environment) {
     region = ((RegionCoprocessorEnvironment) environment).getRegion();
+    if (PluginLinkage.findFault(getClass()).isEmpty() && region instanceof HRegion started) {
+      CoprocessorReload.findRunningObserver(started, getClass())
+          .ifPresent(running -> observer = Optional.of(running));
+    }
   }
 
   @Override
