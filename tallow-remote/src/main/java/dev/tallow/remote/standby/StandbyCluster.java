@@ -39,10 +39,19 @@ public interface StandbyCluster {
 
   /** Drops the tenant's namespace, unless it is promoted or belongs to another incarnation. */
   default void eraseStandby(TenantId tenant) throws IOException, InterruptedException {
+    int remainingAttemptCount = 5;
     Holder holder = inspect(tenant.name()).orElse(null);
-    if (holder != null && holder.incarnation() == tenant.incarnation() && !holder.promoted()) {
-      try (StandbyReplica replica = claim(tenant, holder.epoch() + 1)) {
+    while (holder != null && holder.incarnation() == tenant.incarnation() && !holder.promoted()) {
+      long epoch = holder.epoch() + 1;
+      try (StandbyReplica replica = claim(tenant, epoch)) {
         replica.dropNamespace();
+        return;
+      } catch (IOException e) {
+        // The applier of a dropped tenant claims the namespace too, which fences this handle.
+        holder = inspect(tenant.name()).orElse(null);
+        if (holder != null && (holder.epoch() <= epoch || --remainingAttemptCount == 0)) {
+          throw e;
+        }
       }
     }
   }
