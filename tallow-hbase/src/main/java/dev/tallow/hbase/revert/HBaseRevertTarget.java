@@ -1,5 +1,6 @@
 package dev.tallow.hbase.revert;
 
+import com.google.common.base.Throwables;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.NamespaceSettings;
@@ -42,6 +43,7 @@ import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.RegionReplicaUtil;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
@@ -52,6 +54,7 @@ import org.apache.hadoop.hbase.filter.FilterList;
 import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
 import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
 import org.apache.hadoop.hbase.quotas.QuotaExceededException;
+import org.apache.hadoop.hbase.quotas.RpcThrottlingException;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.security.AccessDeniedException;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -212,6 +215,8 @@ public final class HBaseRevertTarget implements RevertTarget {
         } catch (UncheckedIOException e) {
           throw e.getCause();
         }
+      } catch (IOException e) {
+        throw translateFailure(e);
       }
     }
     return List.copyOf(current.values());
@@ -290,6 +295,20 @@ public final class HBaseRevertTarget implements RevertTarget {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while writing to table " + name);
+    } catch (IOException e) {
+      throw translateFailure(e);
     }
+  }
+
+  private IOException translateFailure(IOException failure) {
+    List<Throwable> causes =
+        failure instanceof RetriesExhaustedWithDetailsException batch
+            ? batch.getCauses()
+            : List.of(failure);
+    return causes.stream()
+            .flatMap(cause -> Throwables.getCausalChain(cause).stream())
+            .anyMatch(RpcThrottlingException.class::isInstance)
+        ? new ThrottledException(name.getNameAsString(), failure)
+        : failure;
   }
 }

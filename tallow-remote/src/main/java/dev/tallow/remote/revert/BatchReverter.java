@@ -29,8 +29,8 @@ final class BatchReverter {
   private static final int MAX_WRITE_ATTEMPTS = 10;
   private static final long MAX_LOG_AGE_MILLIS = 1000;
 
-  /** For each version delete, the plugin may read the whole row while its region's writes wait. */
-  private static final int MAX_SLICE_TOMBSTONE_COUNT = 16;
+  /** The plugin invalidates a table at 64 MiB, and also logs excess versions that a plan lacks. */
+  private static final long MAX_RESET_BYTES = 32 << 20;
 
   private final RevertContext context;
   private final RevertSpec spec;
@@ -112,14 +112,19 @@ final class BatchReverter {
       Iterator<Boolean> results =
           writer.writeRows(plans.stream().filter(this::needsWrite).toList()).iterator();
       Map<Integer, RowRevert> written = new TreeMap<>();
-      List<Integer> changedMeanwhile = new ArrayList<>();
+      List<Integer> unfinished = new ArrayList<>();
       for (int index = 0; index < plans.size(); index++) {
         RowRevert plan = plans.get(index);
         if (needsWrite(plan) && !results.next()) {
-          changedMeanwhile.add(pending.get(index));
+          unfinished.add(pending.get(index));
           continue;
         }
-        totals = addSlice(totals, plan, pending.get(index));
+        if (plan.isPartial()) {
+          // The row's last plan counts this write by its tag.
+          unfinished.add(pending.get(index));
+        } else {
+          totals = addSlice(totals, plan, pending.get(index));
+        }
         if (needsWrite(plan)) {
           written.put(pending.get(index), plan);
         }
@@ -127,7 +132,7 @@ final class BatchReverter {
       if (!written.isEmpty()) {
         checkWrites(written);
       }
-      pending = changedMeanwhile;
+      pending = unfinished;
     }
     return Optional.of(totals);
   }
@@ -158,30 +163,15 @@ final class BatchReverter {
             rows.getLogEnd(),
             context.clock().millis(),
             table.maxCellBytes(),
+            spec.mode() == RevertSpec.Mode.APPLY ? MAX_RESET_BYTES : Long.MAX_VALUE,
             previousReverts,
             range.laterDropTimes());
     TableSchema families = range.selectFamilies(earlierSchema, table.schema());
-    List<RowRevert> plans =
-        Streams.zip(
-                histories.stream(),
-                current.stream(),
-                (history, row) -> ColumnPlanner.planRow(history, row, families, bounds))
-            .toList();
-    for (int index = 0; index < plans.size(); index++) {
-      if (!rows.isWholeRow(indexes.get(index))) {
-        requireFewTombstones(plans.get(index));
-      }
-    }
-    return plans;
-  }
-
-  private static void requireFewTombstones(RowRevert slice) {
-    if (slice.tombstones().size() > MAX_SLICE_TOMBSTONE_COUNT) {
-      throw RowReader.refuseRow(
-          slice.row(),
-          "is too large for one write and needs over %d version deletes"
-              .formatted(MAX_SLICE_TOMBSTONE_COUNT));
-    }
+    return Streams.zip(
+            histories.stream(),
+            current.stream(),
+            (history, row) -> ColumnPlanner.planRow(history, row, families, bounds))
+        .toList();
   }
 
   /** Deletes the puts that a client's delete preceded, by row index. */

@@ -23,6 +23,15 @@ public interface RevertTarget {
   /** The table's schema, and the largest {@link Cell#rawSize} that a put may have. */
   record CurrentTable(TableSchema schema, long maxCellBytes) {}
 
+  /** A quota's throttle has rejected a read or write, and each of its retries. */
+  final class ThrottledException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    public ThrottledException(String table, IOException cause) {
+      super("a throttle rejects the requests to table " + table, cause);
+    }
+  }
+
   /** Returns empty if the table does not exist, and refuses a disabled one. */
   Optional<CurrentTable> findTable() throws IOException;
 

@@ -231,17 +231,57 @@ class RevertRunnerTest {
   }
 
   @Test
-  void rowOverTheLimitIsRefusedIfItNeedsManyVersionDeletes() throws IOException {
+  void rowOverTheLimitMayNeedManyVersionDeletes() throws IOException {
     long from = putColumns(200_100);
-    RevertSpec spec = submitJob(from, putColumns(17));
+    List<Cell> expected = List.copyOf(source.puts.values());
+    RevertSpec spec = submitJob(from, putColumns(1000));
 
-    assertThat(runJob(spec).error()).contains("row \\x72", "over 16 version deletes");
+    assertThat(runJob(spec).totals().deletedCellCount()).isEqualTo(1000);
+    assertThat(expected.equals(List.copyOf(source.puts.values()))).isTrue();
+  }
+
+  @Test
+  void writeIsDividedBeforeItsColumnResetsExceedThePluginsLimit() throws IOException {
+    RevertSpec spec = submitJob(source.sealSegment(), putLargeColumns(70));
+
+    RevertTotals totals = runJob(spec).totals();
+
+    assertThat(source.puts.size()).isZero();
+    assertThat(totals.rowCount()).isEqualTo(1);
+    assertThat(totals.deletedCellCount()).isEqualTo(70);
+    assertThat(source.writtenColumnCounts).allMatch(count -> count < 64);
+  }
+
+  @Test
+  void batchesShrinkToTheTenantsThrottle() throws IOException {
+    long from = source.sealSegment();
+    for (int index = 0; index < 20; index++) {
+      source.writeCells(
+          List.of(createCell(Ints.toByteArray(index), ROW, CellType.PUT, time.get())));
+    }
+    RevertSpec spec = submitJob(from, source.sealSegment());
+    source.maxReadRowCount = 6;
+    assertThatThrownBy(() -> runJob(spec)).hasMessageContaining("a throttle rejects");
+
+    assertThat(runJob(spec).totals().rowCount()).isEqualTo(20);
+    assertThat(source.puts).isEmpty();
   }
 
   @Test
   void rowOverTheByteLimitIsRevertedInTwoWrites() throws IOException {
+    RevertSpec spec = submitJob(putLargeColumns(70), deleteRow());
+    source.afterWrite = () -> assertThat(source.puts.size()).isEqualTo(64);
+
+    RevertJob job = runJob(spec);
+
+    assertThat(job.totals().rowCount()).isEqualTo(1);
+    assertThat(source.puts.size()).isEqualTo(70);
+  }
+
+  /** Writes values of 1 MiB, and returns a time after them. */
+  private long putLargeColumns(int columnCount) throws IOException {
     byte[] value = new byte[1 << 20];
-    for (int index = 0; index < 70; index++) {
+    for (int index = 0; index < columnCount; index++) {
       source.writeCells(
           List.of(
               new Cell(
@@ -256,13 +296,7 @@ class RevertRunnerTest {
                   0)));
       source.sealSegment();
     }
-    RevertSpec spec = submitJob(source.sealSegment(), deleteRow());
-    source.afterWrite = () -> assertThat(source.puts.size()).isEqualTo(64);
-
-    RevertJob job = runJob(spec);
-
-    assertThat(job.totals().rowCount()).isEqualTo(1);
-    assertThat(source.puts.size()).isEqualTo(70);
+    return source.sealSegment();
   }
 
   @Test

@@ -46,6 +46,11 @@ final class ScriptedSource implements RevertTarget {
 
   boolean hasTable;
 
+  /** A read of more rows is throttled. */
+  int maxReadRowCount = Integer.MAX_VALUE;
+
+  final List<Integer> writtenColumnCounts = new ArrayList<>();
+
   /** Each runs once, around the next write of a revert. */
   Hook beforeWrite = () -> {};
 
@@ -156,7 +161,11 @@ final class ScriptedSource implements RevertTarget {
   }
 
   @Override
-  public List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema) {
+  public List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema)
+      throws IOException {
+    if (rows.size() > maxReadRowCount) {
+      throw new ThrottledException(SCHEMA.name(), new IOException("request count exceeded"));
+    }
     List<CurrentRow> current = new ArrayList<>();
     for (RowHistory row : rows) {
       List<Cell> cells =
@@ -186,6 +195,7 @@ final class ScriptedSource implements RevertTarget {
     if (rows.isEmpty()) {
       return List.of();
     }
+    rows.forEach(row -> writtenColumnCounts.add(row.columns().size()));
     List<Hook> hooks = List.of(beforeWrite, afterWrite);
     beforeWrite = () -> {};
     afterWrite = () -> {};

@@ -53,7 +53,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 /** Writes a seeded history to one table, in rounds, and records each column's events. */
 final class RandomHistory {
   private static final int ROWS_PER_PROFILE = 300;
-  private static final int CONCURRENT_WRITE_COUNT = 400;
+  private static final int CONCURRENT_WRITE_COUNT = 150;
   private static final List<String> QUALIFIERS = List.of("a", "b");
   private static final List<String> FAMILIES =
       List.of("one", "three", "kept", "ttl", "mob", "nvb1", "nvb2");
@@ -168,7 +168,7 @@ final class RandomHistory {
     events.keySet().forEach(column -> addDelete(column, Type.TRUNCATE, 0));
   }
 
-  /** Changes CONCURRENT columns for some seconds, as part of the last round, and compacts. */
+  /** Changes CONCURRENT columns as part of the last round, and compacts. */
   void writeConcurrently() throws Exception {
     List<Column> columns =
         events.keySet().stream()
@@ -291,10 +291,8 @@ final class RandomHistory {
                 .get(toBytes(column.family()), toBytes(column.qualifier())));
       } else {
         long ttlMillis = choose(List.of(NO_TTL, NO_TTL, NO_TTL, 5 * HOUR_MILLIS, SHORT_TTL_MILLIS));
-        // The first would not expire in time. The second leaves a conflict in a changing column.
-        boolean omitsTtl =
-            timestamp > startTime + HOUR_MILLIS
-                || (isAfterRange && profile == Profile.CONCURRENT && ttlMillis == SHORT_TTL_MILLIS);
+        // Such a put would not expire in time.
+        boolean omitsTtl = timestamp > startTime + HOUR_MILLIS;
         mutations.add(createPut(column, timestamp, omitsTtl ? NO_TTL : ttlMillis));
       }
     }
