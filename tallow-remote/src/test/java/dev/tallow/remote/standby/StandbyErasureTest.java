@@ -68,6 +68,6 @@ class StandbyErasureTest {
 
   private StandbyCluster.Holder createHolder() {
     return new StandbyCluster.Holder(
-        TENANT.incarnation(), epoch, false, Set.of(), 0, StandbyCluster.Target.NONE);
+        TENANT.incarnation(), epoch, false, Set.of(), 0, StandbyCluster.Target.NONE, 0);
   }
 }
