@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.PrivateField;
 import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
@@ -32,8 +33,7 @@ final class LoadFlush {
 
   /** Returns the flush's sequence id; -1 if the region is read-only or another flush may run. */
   static long flushRegion(HRegion region) throws IOException, ReflectiveOperationException {
-    Field field = HRegion.FlushResultImpl.class.getDeclaredField("flushSequenceId");
-    field.setAccessible(true);
+    Field field = PrivateField.FLUSH_SEQUENCE_ID.getField();
     return field.getLong(
         region.isClosing() && !region.isReadOnly()
             ? flushClosingRegion(region)

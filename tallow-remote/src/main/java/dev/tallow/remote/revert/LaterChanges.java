@@ -41,8 +41,20 @@ record LaterChanges(
     RangeSet<Long> undoneTimes,
     boolean isReverted) {
 
-  /** The column's cells in one WAL entry; none for a revert that wrote nothing to the column. */
-  private record Change(long commitTime, @Nullable RevertTag tag, List<Cell> cells) {}
+  /**
+   * The column's cells in one WAL entry; none for a revert that wrote nothing to the column.
+   *
+   * @param revertedTimes the commit times that it undoes; empty for a client's write
+   */
+  private record Change(
+      long commitTime, @Nullable RevertTag tag, List<Cell> cells, RangeSet<Long> revertedTimes) {
+    Change(long commitTime, @Nullable RevertTag tag, List<Cell> cells) {
+      this(commitTime, tag, cells, TreeRangeSet.create());
+      if (tag != null) {
+        revertedTimes.add(Range.openClosed(tag.from(), tag.to()));
+      }
+    }
+  }
 
   /** {@code revertTags} has the tags of the row's WAL entries, by the commit order of a cell. */
   static LaterChanges analyzeLog(
@@ -72,7 +84,7 @@ record LaterChanges(
       RevertTag tag = change.tag();
       boolean isUndone = undoneTimes.contains(change.commitTime());
       if (tag != null && !isUndone && tag.from() >= range.from()) {
-        undoneTimes.add(Range.openClosed(tag.from(), tag.to()));
+        undoneTimes.addAll(change.revertedTimes());
         isUndone = true;
       }
       if (isUndone) {
@@ -115,7 +127,24 @@ record LaterChanges(
       }
     }
     changes.sort(Comparator.comparingLong(Change::commitTime));
+    for (int index = 0; index < changes.size(); index++) {
+      Change change = changes.get(index);
+      if (change.tag() != null && change.cells().isEmpty()) {
+        // A repetition has no effect of its own, which would outlast an undo of the first job.
+        change.revertedTimes().removeAll(listRevertedTimes(changes.subList(0, index)));
+      }
+    }
     return changes;
+  }
+
+  private static RangeSet<Long> listRevertedTimes(List<Change> changes) {
+    RangeSet<Long> times = TreeRangeSet.create();
+    for (Change change : Lists.reverse(changes)) {
+      if (!times.contains(change.commitTime())) {
+        times.addAll(change.revertedTimes());
+      }
+    }
+    return times;
   }
 
   /** Groups {@code log} by WAL entry, and moves its repetitions to {@code repeatedPuts}. */

@@ -101,7 +101,7 @@ record RevertRange(
         }
       } else if (operation instanceof Operation.UncoverCells) {
         uncoveredStores.add(timed);
-      } else if (operation instanceof Operation.CreateTable create && isReverted) {
+      } else if (operation instanceof Operation.CreateTable create) {
         families = listFamilies(create.schema());
       } else if (operation instanceof Operation.AlterTable alter) {
         Set<byte[]> remaining = listFamilies(alter.schema());

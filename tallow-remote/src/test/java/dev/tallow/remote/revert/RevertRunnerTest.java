@@ -137,8 +137,7 @@ class RevertRunnerTest {
   void laterDropOfAFamilyStaysUnlessItWasReverted(boolean isDropReverted) throws IOException {
     long start = putColumns(1);
     long middle = deleteRow();
-    source.logOperation(new Operation.AlterTable(new TableSchema("t", Cell.EMPTY, List.of())));
-    source.logOperation(new Operation.AlterTable(ScriptedSource.SCHEMA));
+    recreateFamily();
     long end = source.sealSegment();
     if (isDropReverted) {
       runJob(submitJob(middle, end));
@@ -146,6 +145,34 @@ class RevertRunnerTest {
 
     assertThat(runJob(submitJob(start, middle)).state()).isEqualTo(RevertJob.State.COMPLETE);
     assertThat(source.puts).hasSize(isDropReverted ? 1 : 0);
+  }
+
+  @Test
+  void laterPutStaysAfterItsRevertWasRepeatedAndUndone() throws IOException {
+    long start = putColumns(1);
+    long middle = putColumns(1);
+    long end = putColumns(1);
+    long expected = getValue();
+    runJob(submitJob(middle, end));
+    long afterRevert = source.sealSegment();
+    runJob(submitJob(middle, end));
+    runJob(submitJob(end, afterRevert));
+
+    assertThat(runJob(submitJob(start, middle)).totals().conflictCount()).isEqualTo(1);
+    assertThat(getValue()).isEqualTo(expected);
+  }
+
+  @Test
+  void repeatedRevertOfADropDoesNotRefillAFamilyThatWasDroppedLater() throws IOException {
+    long from = putColumns(1);
+    source.dropTable();
+    long to = source.sealSegment();
+    source.logOperation(new Operation.CreateTable(ScriptedSource.SCHEMA, List.of()));
+    source.hasTable = true;
+    recreateFamily();
+
+    assertThat(runJob(submitJob(from, to)).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(source.puts).isEmpty();
   }
 
   @Test
@@ -311,6 +338,11 @@ class RevertRunnerTest {
     assertThat(job.error()).isNull();
     assertThat(job.totals().conflictCount()).isEqualTo(1);
     assertThat(job.totals().restoredCellCount()).isEqualTo(2);
+  }
+
+  private void recreateFamily() {
+    source.logOperation(new Operation.AlterTable(new TableSchema("t", Cell.EMPTY, List.of())));
+    source.logOperation(new Operation.AlterTable(ScriptedSource.SCHEMA));
   }
 
   private long getValue() {
