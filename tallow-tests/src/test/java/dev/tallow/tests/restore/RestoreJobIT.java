@@ -340,7 +340,10 @@ class RestoreJobIT {
 
   @Test
   void restoresPropertiesQuotasAndGrantsUnderTheTargetNamespace() throws IOException {
-    TableDescriptor table = createDescriptor(family -> family);
+    TableDescriptor table =
+        TableDescriptorBuilder.newBuilder(createDescriptor(family -> family))
+            .setValue("OWNER", "eve")
+            .build();
     admin.createNamespace(
         NamespaceDescriptor.create("source").addConfiguration("plan", "gold").build());
     admin.createTable(table);
@@ -352,6 +355,7 @@ class RestoreJobIT {
             table.getTableName(), ThrottleType.READ_NUMBER, 8000, TimeUnit.SECONDS));
     admin.grant(createGrant("ann", Permission.newBuilder("source")), false);
     admin.grant(createGrant("bob", Permission.newBuilder(table.getTableName())), false);
+    admin.revoke(new UserPermission("eve", Permission.newBuilder(table.getTableName()).build()));
     buildChain("source", table, 1, NamespaceSettingsConverter.read(remote, "source"));
 
     client.restore(createRequest("source", null, "copy"));
@@ -370,7 +374,8 @@ class RestoreJobIT {
     assertThat(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder("copy").build()))
         .contains(createGrant("ann", Permission.newBuilder("copy")));
     assertThat(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(copy).build()))
-        .contains(createGrant("bob", Permission.newBuilder(copy)));
+        .contains(createGrant("bob", Permission.newBuilder(copy)))
+        .noneMatch(grant -> grant.getUser().equals("eve"));
   }
 
   @Test
