@@ -472,4 +472,11 @@ class StatusMergerTest {
               assertThat(status.tenants().get(0).state()).isEqualTo(expectedState);
             });
   }
+
+  @Test
+  void stallOfATenantThatTheSourceLostNamesTheRemedy() {
+    Status status = merge(newSource(true), newCatalog("acme", OLD, OLD, null));
+
+    assertThat(status.tenants().get(0).nextStep()).contains("tallow restore acme --latest");
+  }
 }

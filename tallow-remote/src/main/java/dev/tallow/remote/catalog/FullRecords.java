@@ -52,10 +52,12 @@ public final class FullRecords {
     /**
      * Whether {@code full} may have had another cut than {@code newCut} in commits that are lost.
      */
-    boolean contradictsCut(CatalogState state, Backup full, long newCut) {
+    boolean contradictsCut(CatalogState state, Backup full, long newCut, long now) {
       return full.started() == started
           ? newCut != cut
           : full.started() < started
+              // A start in the future is from a wrong clock, and would fail every full until then.
+              && started <= now
               && state.backups().stream()
                   .noneMatch(other -> other.isFull() && other.started() == started);
     }
@@ -87,11 +89,12 @@ public final class FullRecords {
   }
 
   /** Fails the running full {@code backupId} and throws if {@code cut} may be its second one. */
-  void requireFirstCut(TenantRepository catalog, String backupId, long cut) throws IOException {
+  void requireFirstCut(TenantRepository catalog, String backupId, long cut, long now)
+      throws IOException {
     CatalogState state = catalog.refreshLog();
     Backup full = Chains.requireBackup(catalog.getTenant(), state, backupId);
     Entry entry = entries.get(new Key(catalog.getTenant(), full.isTableFull()));
-    if (entry != null && full.cut() == null && entry.contradictsCut(state, full, cut)) {
+    if (entry != null && full.cut() == null && entry.contradictsCut(state, full, cut, now)) {
       catalog.abortFull(backupId, Backup.State.FAILED, FAILURE_CAUSE);
       throw new RefusedException("full %s failed: %s".formatted(backupId, FAILURE_CAUSE));
     }

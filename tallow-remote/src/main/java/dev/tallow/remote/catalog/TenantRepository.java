@@ -291,7 +291,7 @@ public final class TenantRepository implements TenantCatalog {
   public void storeFull(String backupId, Backup.Stored stored, long storedBytes, long linkBytes)
       throws IOException {
     FullObjectChecker.requireObjects(this, backupId, stored);
-    fullRecords.requireFirstCut(this, backupId, stored.cut());
+    fullRecords.requireFirstCut(this, backupId, stored.cut(), clock.millis());
     CatalogState state =
         commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
     fullRecords.recordFull(tenant, Chains.requireBackup(tenant, state, backupId));

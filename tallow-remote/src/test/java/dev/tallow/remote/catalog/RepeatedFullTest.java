@@ -74,6 +74,16 @@ class RepeatedFullTest {
     assertThat(copy.getBackup(backupId).state()).isEqualTo(Backup.State.COMPLETE);
   }
 
+  @Test
+  void markerFromAClockThatWasAheadFailsNoNewFull() throws IOException {
+    original.time.addAndGet(3_600_000);
+    original.completeFull();
+    synchronizeMarkers();
+    copy.catalog.abortFull(backupId, Backup.State.CANCELLED, "test");
+
+    assertThat(copy.completeFull().state()).isEqualTo(Backup.State.COMPLETE);
+  }
+
   private void synchronizeMarkers() throws IOException {
     original.repository.getFullRecords().synchronizeMarkers(markers);
     copy.repository.getFullRecords().synchronizeMarkers(markers);
