@@ -340,10 +340,7 @@ class RestoreJobIT {
 
   @Test
   void restoresPropertiesQuotasAndGrantsUnderTheTargetNamespace() throws IOException {
-    TableDescriptor table =
-        TableDescriptorBuilder.newBuilder(createDescriptor(family -> family))
-            .setValue("OWNER", "eve")
-            .build();
+    TableDescriptor table = createDescriptor(family -> family);
     admin.createNamespace(
         NamespaceDescriptor.create("source").addConfiguration("plan", "gold").build());
     admin.createTable(table);
@@ -355,8 +352,8 @@ class RestoreJobIT {
             table.getTableName(), ThrottleType.READ_NUMBER, 8000, TimeUnit.SECONDS));
     admin.grant(createGrant("ann", Permission.newBuilder("source")), false);
     admin.grant(createGrant("bob", Permission.newBuilder(table.getTableName())), false);
-    admin.revoke(new UserPermission("eve", Permission.newBuilder(table.getTableName()).build()));
-    buildChain("source", table, 1, NamespaceSettingsConverter.read(remote, "source"));
+    var owned = TableDescriptorBuilder.newBuilder(table).setValue("OWNER", "eve").build();
+    buildChain("source", owned, 1, NamespaceSettingsConverter.read(remote, "source"));
 
     client.restore(createRequest("source", null, "copy"));
 
