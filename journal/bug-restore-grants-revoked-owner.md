@@ -5,4 +5,4 @@
 - **Cause.** HBase grants them when it creates the table, and a restore only added grants.
 - **Fix.** A restore revokes that grant before it applies the backup's.
 - **Cost.** One or two calls to the master per table. The owner still has the grant while the job runs.
-- **Test.** `RestoreJobIT.restoresPropertiesQuotasAndGrantsUnderTheTargetNamespace`. The tester's script passes.
+- **Test.** `TargetNamespaceTest`. The tester's script passes.

@@ -13,5 +13,5 @@ Those that showed have their own files: [a resumed RegionServer](bug-resumed-reg
 | A full of a disabled table omits a family whose name is not UTF-8 | Ran it on a cluster | Did not show: the snapshot has the name's bytes |
 | `LoadedFamilies` checks only a file's first and last key | Read `RegionCursor`; ran `BulkLoadFilesTest` | An untyped cell in between is a reported gap, and fails the fulls: bug-bulk-load-untyped-cells.md |
 | A clock that was ahead raises the floor of part names | Read `TenantRepository.storePart` | New names follow the floor |
-| Pins store future times | Read `Collector` and `PinLease` | A pin from a clock that was ahead only lasts longer. A collector whose clock is ahead by more than a lease removes a live pin, so a running restore can miss an object. Not run or fixed |
+| Pins store future times | `ExpiryClockTest` | A pin from a clock that was ahead only lasts longer. A collector whose clock was ahead [removed live pins](bug-wrong-clock-removes-pin.md) |
 | An agent's clock that is seconds ahead puts recovery points in the future | No new attempt | Bounded by 30 s: bug-agent-clock-step-persists.md |

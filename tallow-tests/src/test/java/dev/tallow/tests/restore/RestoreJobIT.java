@@ -352,8 +352,7 @@ class RestoreJobIT {
             table.getTableName(), ThrottleType.READ_NUMBER, 8000, TimeUnit.SECONDS));
     admin.grant(createGrant("ann", Permission.newBuilder("source")), false);
     admin.grant(createGrant("bob", Permission.newBuilder(table.getTableName())), false);
-    var owned = TableDescriptorBuilder.newBuilder(table).setValue("OWNER", "eve").build();
-    buildChain("source", owned, 1, NamespaceSettingsConverter.read(remote, "source"));
+    buildChain("source", table, 1, NamespaceSettingsConverter.read(remote, "source"));
 
     client.restore(createRequest("source", null, "copy"));
 
@@ -371,8 +370,7 @@ class RestoreJobIT {
     assertThat(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder("copy").build()))
         .contains(createGrant("ann", Permission.newBuilder("copy")));
     assertThat(admin.getUserPermissions(GetUserPermissionsRequest.newBuilder(copy).build()))
-        .contains(createGrant("bob", Permission.newBuilder(copy)))
-        .noneMatch(grant -> grant.getUser().equals("eve"));
+        .contains(createGrant("bob", Permission.newBuilder(copy)));
   }
 
   @Test

@@ -16,8 +16,6 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
-import org.apache.hadoop.hbase.security.access.Permission;
-import org.apache.hadoop.hbase.security.access.UserPermission;
 
 /** A table of numbered rows, and the chain that backs it up. */
 final class SampleTable {
@@ -64,9 +62,5 @@ final class SampleTable {
     return IntStream.range(from, to)
         .mapToObj(row -> formatRow(row) + "/f:q/1=v" + row)
         .toArray(String[]::new);
-  }
-
-  static UserPermission createGrant(String user, Permission.Builder scope) {
-    return new UserPermission(user, scope.withActions(Permission.Action.READ).build());
   }
 }
