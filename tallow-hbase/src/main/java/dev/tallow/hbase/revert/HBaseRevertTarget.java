@@ -10,6 +10,7 @@ import dev.tallow.common.work.Failures;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.OwnerGrants;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.hbase.restore.TableLoader;
@@ -166,6 +167,7 @@ public final class HBaseRevertTarget implements RevertTarget {
   public List<String> applyQuotasAndGrants(NamespaceSettings settings) throws IOException {
     String table = name.getQualifierAsString();
     try (Admin admin = site.getConnection().getAdmin()) {
+      OwnerGrants.revokeGrant(admin, name);
       return NamespaceSettingsConverter.applyQuotasAndGrants(
           admin,
           settings,
