@@ -54,6 +54,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   public static final String EXPIRED_VERSIONS_ATTRIBUTE = "tallow.expired-versions";
 
   private final RegionGate gate = new RegionGate();
+  private final ReplayFilter replayFilter = new ReplayFilter();
   private final CutPin cut = new CutPin();
   private final CompactedFiles compactedFiles = new CompactedFiles();
   private final InMemoryFlushSuspension flushSuspension = new InMemoryFlushSuspension();
@@ -87,6 +88,18 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   @Override
   public Optional<RegionObserver> getRegionObserver() {
     return observer;
+  }
+
+  @Override
+  public void preWALRestore(
+      ObserverContext<? extends RegionCoprocessorEnvironment> context,
+      RegionInfo info,
+      WALKey key,
+      WALEdit edit)
+      throws IOException {
+    if (replayFilter.skipsEdit((HRegion) context.getEnvironment().getRegion(), key)) {
+      context.bypass();
+    }
   }
 
   @Override
