@@ -308,6 +308,14 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
   }
 
   @Override
+  public void postSnapshot(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      SnapshotDescription snapshot,
+      TableDescriptor table) {
+    UnlinkableSnapshot.observeProcedure(master, snapshot);
+  }
+
+  @Override
   public void preRestoreSnapshot(
       ObserverContext<MasterCoprocessorEnvironment> context,
       SnapshotDescription snapshot,

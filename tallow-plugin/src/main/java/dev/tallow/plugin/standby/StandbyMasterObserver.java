@@ -2,6 +2,7 @@ package dev.tallow.plugin.standby;
 
 import com.google.protobuf.Service;
 import dev.tallow.plugin.source.SnapshotQuotas;
+import dev.tallow.plugin.source.UnlinkableSnapshot;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -142,6 +143,16 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       TableDescriptor table)
       throws IOException {
     runGuarded(() -> checkTable(table.getTableName()));
+  }
+
+  @Override
+  public void postSnapshot(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      SnapshotDescription snapshot,
+      TableDescriptor table) {
+    if (master != null) {
+      UnlinkableSnapshot.observeProcedure(master, snapshot);
+    }
   }
 
   @Override
