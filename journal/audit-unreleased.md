@@ -34,13 +34,10 @@ Not checked: storage swaps, damage, clocks, kills of a NameNode, of ZooKeeper or
 
 ## Leads, each seen once or only read
 
-- With a cap of 100 MB and a burst of writes during table creations, capture waited 60 s for the master's journal, and three tenants got `cap_breach`. A DDL hold may be unable to end while a full shard admits no journal read.
-- A server with a heap of 2 GiB ran out of memory with cells of 9 MB, during a standby step, a full and two restores. Restores and fulls reserve nothing from `HeapBudget`.
 - After a split, a snapshot, a clone and a truncation, a tenant's snapshot lacked a store file, and Tallow's snapshots of the clone kept failing. Stock HBase may be the cause.
 - A MOB reference without its file, which the source cannot read either, restarts a table full without end.
 - The standby's plugin does not hide snapshots from a promoted copy's space quota.
 - `StandbyApplier.isPromotedThrough` needs a net segment without operations, so a master's start during an outage should make a promotion reload the standby.
-- A bulk load into a table with its own master key, and a drop before an agent reads it, may stall the tenant.
 - `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` measured 8,026,467 bytes against its limit of 8,000,000 once, at a load over 100. The count includes bytes that were in flight when the link slowed.
 - `SimulationTest.aSeedRepeatsItsRun` failed once with seed 59, in a copy with injected master starts, at a load near 300.
 - Sync points went back by up to 1.8 s. A drill before the baseline leaves a `drill_failed` problem.

@@ -6,3 +6,4 @@
 - **Fix:** A range with a block of over 4 MiB reserves from the standbys' budget, and the restores to one site take at most half of it. A full's merges of such a log share an eighth of the heap.
 - **Cost:** With 2 GiB and cells of 9 MB, a server restores one to four ranges and merges two chunks at once. Every restore reads each chunk's index once more. One range must still fit in the heap.
 - **Test:** `RestoreFaultTest.onlyARangeWithHugeCellsWaitsForTheServersHeapBudget`. No test isolates the budget of fulls.
+- **The script:** passed once after the fix.

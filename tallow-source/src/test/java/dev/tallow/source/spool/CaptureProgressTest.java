@@ -8,6 +8,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.work.Stalls;
@@ -36,6 +37,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests holds and slow reads while one shard captures a backlog of ten times its size. */
 class CaptureProgressTest {
@@ -145,6 +147,26 @@ class CaptureProgressTest {
         .singleElement()
         .satisfies(span -> assertThat(span.firstTime()).isOne())
         .satisfies(span -> assertThat(getProgress().time()).isEqualTo(span.lastTime() - 1));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "operations count against log.cap only once they are sealed",
+      withExceptions = AssertionError.class)
+  void unsealedSchemaChangesOfAHeldTenantCountAsUsedSpace() throws Exception {
+    holdingServers.add(MASTER);
+    unreadableServers.add(REGION_SERVER);
+    byte[] descriptor = new byte[1_000_000];
+    Operation alter = new Operation.AlterTable(new TableSchema("table", descriptor, List.of()));
+    for (int index = 0; index < 45; index++) {
+      journal.add(new WalEntry(TENANT, "table", null, index, time, new WalEntry.Change(alter)));
+    }
+
+    runPass();
+
+    long operationCount =
+        shard.getState().slices().stream().mapToLong(slice -> slice.markers().size()).sum();
+    assertThat(operationCount * descriptor.length).as("bytes under log.cap").isLessThan(40_000_000);
   }
 
   private ShardCapture.Outcome runPass() throws Exception {
