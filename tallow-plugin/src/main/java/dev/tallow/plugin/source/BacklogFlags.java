@@ -6,7 +6,6 @@ import java.util.Objects;
 import org.apache.hadoop.hbase.zookeeper.ZKUtil;
 import org.apache.hadoop.hbase.zookeeper.ZKWatcher;
 import org.apache.hadoop.hbase.zookeeper.ZNodePaths;
-import org.apache.zookeeper.KeeperException;
 
 /**
  * The masters that have acknowledged operations which the journal lacks. HBase completes DDL
@@ -24,7 +23,7 @@ interface BacklogFlags {
       try {
         return Objects.requireNonNullElse(
             ZKUtil.listChildrenNoWatch(watcher, getParent()), List.of());
-      } catch (KeeperException e) {
+      } catch (Exception e) {
         throw new IOException("cannot list " + getParent(), e);
       }
     }
@@ -38,7 +37,7 @@ interface BacklogFlags {
         } else {
           ZKUtil.deleteNodeFailSilent(watcher, node);
         }
-      } catch (KeeperException e) {
+      } catch (Exception e) {
         throw new IOException("cannot update " + node, e);
       }
     }
