@@ -17,6 +17,7 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.remote.catalog.HoldRecords;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.LinkHandlers;
@@ -33,6 +34,7 @@ import dev.tallow.server.link.BackfillHandlers;
 import dev.tallow.server.link.LinkServer;
 import dev.tallow.server.recovery.BranchService;
 import dev.tallow.server.recovery.RecoveryService;
+import dev.tallow.server.restore.OverflowStorage;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.revert.RevertService;
 import dev.tallow.server.standby.StandbyService;
@@ -95,8 +97,11 @@ public final class Server {
         () -> KEY_INTERVAL,
         () -> store.keyHolders().publishKeys(ownership.getSelf(), MasterKeys.read(keyFile)));
     ChainService.start(context, repository);
+    var promotions = new OverflowPromotions(repository, OverflowStorage.openIfSupported(context));
     HBaseStandby standby =
-        daemon.register(StandbyService.start(context, repository.getCompletedSteps())).getCluster();
+        daemon
+            .register(StandbyService.start(context, repository.getCompletedSteps(), promotions))
+            .getCluster();
     ReturnBudget returnBudget =
         new ReturnBudget(file, InstantSource.system(), () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
@@ -115,7 +120,8 @@ public final class Server {
     recoveryRoutes.addAll(
         daemon.register(new RevertService(context, returnBudget, seals)).listRoutes());
     ApiServer api =
-        daemon.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));
+        daemon.register(
+            ServerApi.start(context, repository, restores, promotions, seals, recoveryRoutes));
     new RepositoryMonitor(
             membership,
             cause -> {

@@ -69,6 +69,11 @@ public final class StandbyApplier implements Closeable {
     this.purge = new PromotionPurge(context, copy);
   }
 
+  @SuppressWarnings("ReferenceEquality") // Two catalogs of one tenant differ in their commit log.
+  public boolean usesCatalog(TenantCatalog other) {
+    return catalog == other;
+  }
+
   /** Takes at most one step, or one slice of a job, and returns whether another may be ready. */
   public boolean runOnce() throws IOException, InterruptedException {
     StandbyState known = catalog.getState().standby();
@@ -272,7 +277,8 @@ public final class StandbyApplier implements Closeable {
     return state.standby().promotionRequested()
         && StandbyStatus.computeAppliedTime(state) == net.from()
         && !net.lacksProof()
-        && net.listStandbyOperations().isEmpty()
+        && net.listStandbyOperations().stream()
+            .allMatch(timed -> Step.changesNoTable(timed.operation()))
         && state.standby().replica().tombstones().maxTimestamp()
             <= Objects.requireNonNull(net.superseded()).origin();
   }

@@ -6,6 +6,7 @@ import dev.tallow.hbase.SourceRevocations;
 import dev.tallow.operations.access.TokenStore;
 import dev.tallow.operations.monitor.AlertSource;
 import dev.tallow.operations.status.RemoteReporter;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.remote.standby.Predecessors;
@@ -36,6 +37,7 @@ public final class ServerApi {
       ServerContext context,
       Repository repository,
       RestoreService restores,
+      OverflowPromotions promotions,
       SealRequests seals,
       List<Route> recoveryRoutes)
       throws IOException {
@@ -64,6 +66,7 @@ public final class ServerApi {
                 repository,
                 context.clock(),
                 context.site(),
+                promotions,
                 new Predecessors(repository, context.storage()),
                 PauseDetector.startDetector(context.tasks()))
             .listRoutes());

@@ -1,7 +1,6 @@
 package dev.tallow.tests.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -31,7 +30,6 @@ import dev.tallow.remote.restore.RestoreStore;
 import dev.tallow.remote.restore.RestoreTarget;
 import dev.tallow.remote.restore.Restores;
 import dev.tallow.remote.restore.TenantRestoreLimit;
-import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -55,7 +53,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores into targets that hold no data, while a site or the repository fails. */
 @Timeout(300)
@@ -247,17 +244,6 @@ class RestoreFaultTest {
     assertThat(chain.getCatalog().refresh().garbage().pins()).containsOnlyKeys(id);
     runJobs(context);
     assertThat(chain.getCatalog().refresh().garbage().pins()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a promotion is committed to the catalog",
-      withExceptions = AssertionError.class)
-  void fullRepositoryAcceptsAPromotion() {
-    failsBeforeWrite = name -> true;
-
-    assertThatCode(() -> StandbyControl.requestPromotion(chain.getCatalog()))
-        .doesNotThrowAnyException();
   }
 
   @Test

@@ -21,10 +21,13 @@ import dev.tallow.remote.failover.PromotedCopies;
 import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
@@ -42,6 +45,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tallow's requests to the regions of a tenant that has used up its throttle. */
 class ThrottledCopyIT {
@@ -114,6 +118,35 @@ class ThrottledCopyIT {
           .isEmpty();
       standby.claim(TENANT, 4).close();
       assertThat(standby.inspect(TENANT.name()).orElseThrow().frozenBranch()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reopened region loses its read point",
+      withExceptions = IOException.class)
+  void cutSurvivesASchemaChangeBeforeItsSnapshot() throws Exception {
+    TableDescriptorBuilder table =
+        TableDescriptorBuilder.newBuilder(TableName.valueOf("altered:t"))
+            .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY));
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        Admin admin = site.getConnection().getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create("altered").build());
+      admin.createTable(table.build());
+      // The source reads its settings between the cut and each snapshot.
+      Supplier<Settings> alteringSettings =
+          () -> {
+            try {
+              admin.modifyTable(table.setValue("revision", UUID.randomUUID().toString()).build());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            return SETTINGS;
+          };
+
+      var source = new HBaseCutSource(site, alteringSettings, InstantSource.system());
+
+      assertThat(source.takeCut("altered", 0).tables()).hasSize(1);
     }
   }
 
