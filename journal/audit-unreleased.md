@@ -36,8 +36,6 @@ Not checked: storage swaps, damage, clocks, kills of a NameNode, of ZooKeeper or
 
 - After a split, a snapshot, a clone and a truncation, a tenant's snapshot lacked a store file, and Tallow's snapshots of the clone kept failing. Stock HBase may be the cause.
 - A MOB reference without its file, which the source cannot read either, restarts a table full without end.
-- The standby's plugin does not hide snapshots from a promoted copy's space quota.
-- `StandbyApplier.isPromotedThrough` needs a net segment without operations, so a master's start during an outage should make a promotion reload the standby.
 - `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` measured 8,026,467 bytes against its limit of 8,000,000 once, at a load over 100. The count includes bytes that were in flight when the link slowed.
 - `SimulationTest.aSeedRepeatsItsRun` failed once with seed 59, in a copy with injected master starts, at a load near 300.
 - Sync points went back by up to 1.8 s. A drill before the baseline leaves a `drill_failed` problem.

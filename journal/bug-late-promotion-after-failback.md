@@ -6,3 +6,4 @@
 - **Fix:** Each commit of a promotion or failback request first checks that no pause has delayed it by over 3 s, and otherwise answers 503.
 - **Cost:** A client that still waits must repeat the request; the commands do. A delay in the network or in a proxy is not detected.
 - **Test:** `PauseDetectorTest.onlyARequestThatAPauseHasDelayedIsRefused`.
+- **The tester's script:** passed, in one run.

@@ -6,3 +6,4 @@
 - **Fix:** The freeze stores the branch in a namespace property. An applier whose catalog lacks that branch leaves the copy alone, and reports the command that makes it writable.
 - **Cost:** If the failback had ended, but no reload had begun, the tenant has no standby until another promotion and failback.
 - **Test:** `StandbyProtectionTest.frozenCopy*`, `ThrottledCopyIT.promotedCopyIsCutAndFrozen`.
+- **The tester's script:** passed, in one run.

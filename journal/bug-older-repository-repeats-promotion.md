@@ -6,3 +6,4 @@
 - **Fix:** A request is cancelled, with an event, if the standby's epoch exceeds the catalog's.
 - **Cost:** A promotion that is still needed must be requested again, which a waiting `tallow standby promote` does.
 - **Test:** `StandbyProtectionTest.pendingPromotionOfAnOlderRepositoryNeedsANewRequest`.
+- **The tester's script:** passed, in one run.

@@ -6,3 +6,4 @@
 - **Fix:** Every call of the replacement carries the branch and the time of its phase. The master refuses it once that branch has failed back, or a later attempt has reached `sending`.
 - **Cost:** One more connection for each failback.
 - **Test:** `SourceReplacerIT.supersededAttemptChangesNoTableOrProperty`.
+- **The tester's script:** passed, in one run.
