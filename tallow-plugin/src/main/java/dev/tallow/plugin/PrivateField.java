@@ -17,6 +17,7 @@ public enum PrivateField {
   SNAPSHOT_STATUS("master.procedure.SnapshotProcedure", "status"),
   STORE_COMPACTING_FILES("regionserver.HStore", "filesCompacting"),
   STORE_CONFIGURATION("regionserver.HStore", "conf"),
+  TRUNCATION_PRESERVES_SPLITS("master.procedure.TruncateTableProcedure", "preserveSplits"),
   WRITES_ENABLED("regionserver.HRegion$WriteState", "writesEnabled");
 
   private final String className;

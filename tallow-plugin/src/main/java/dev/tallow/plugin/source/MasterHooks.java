@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.PrivateField;
 import dev.tallow.plugin.QuotasAndGrants;
 import dev.tallow.plugin.source.JournalRecord.Kind;
 import java.io.IOException;
@@ -238,10 +239,13 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
     runHook(
         table,
         () -> {
+          Procedure<?> procedure = listProcedures(TruncateTableProcedure.class, table).get(0);
           List<byte[]> arguments =
               describeTable(
                   master.getTableDescriptors().get(table),
-                  master.getAssignmentManager().getRegionStates().getRegionsOfTable(table));
+                  PrivateField.TRUNCATION_PRESERVES_SPLITS.getField().getBoolean(procedure)
+                      ? master.getAssignmentManager().getRegionStates().getRegionsOfTable(table)
+                      : List.of());
           getJournal()
               .beginGeneration(
                   getIntent(TruncateTableProcedure.class, table), Kind.TRUNCATE_TABLE, arguments);

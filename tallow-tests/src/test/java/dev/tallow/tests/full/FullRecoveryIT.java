@@ -68,12 +68,23 @@ class FullRecoveryIT {
     tenant.admin.splitRegionAsync(parent, new byte[] {'8'}).get();
     tenant.waitUntilBackedUp();
 
+    assertRestoredRegionCount(tenant, 2);
+
+    tenant.admin.disableTable(table);
+    tenant.admin.truncateTable(table, false);
+    tenant.waitUntilBackedUp();
+    assertRestoredRegionCount(tenant, 1);
+  }
+
+  private static void assertRestoredRegionCount(FullTestTenant tenant, int expectedCount)
+      throws Exception {
+    String namespace = "split_copy" + expectedCount;
     var restore =
-        FIXTURE.runCommand("restore", tenant.name, "--latest", "--to-namespace", "split_copy");
+        FIXTURE.runCommand("restore", tenant.name, "--latest", "--to-namespace", namespace);
 
     checkState(restore.exitCode() == 0, "the restore failed: %s", restore);
     try (Admin remote = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
-      assertThat(remote.getRegions(TableName.valueOf("split_copy:t"))).hasSize(2);
+      assertThat(remote.getRegions(TableName.valueOf(namespace, "t"))).hasSize(expectedCount);
     }
   }
 
