@@ -6,3 +6,4 @@
 - **Fix:** It is the time at which the server read the request. A request to start or resume a revert that a pause has delayed is refused, as for a promotion.
 - **Cost:** Such a request gets status 503, and must be repeated.
 - **Test:** `RevertRoutesTest`.
+- **The tester's script:** passes.

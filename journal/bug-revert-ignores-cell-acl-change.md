@@ -6,3 +6,4 @@
 - **Fix:** `VersionContent` also has the tags, except TTLs and those that HBase adds to a MOB value.
 - **Cost:** None.
 - **Test:** `ColumnPlannerTest.putThatChangedOnlyAClientsTagIsReverted`.
+- **The tester's script:** passes.

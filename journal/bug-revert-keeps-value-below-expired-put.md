@@ -6,3 +6,4 @@
 - **Fix:** An expired put is no conflict. A version that it had displaced, and that the source does not show, is not restored.
 - **Cost:** None.
 - **Test:** `ColumnPlannerTest.expiredLaterPutIsNoConflict`, and `RevertModelIT` without the exemption.
+- **Follow-up:** With the first fix, one of the 12 seeds from 101 showed that a repeated revert deleted a restored version once enough later puts had displaced it. The planner now recognizes that version by its content.

@@ -6,3 +6,4 @@
 - **Fix:** After a throttled batch, the next has a quarter of its rows. The limit doubles again after 30 batches.
 - **Cost:** Each reduction takes one failed attempt. The job still uses the tenant's quota.
 - **Test:** `RevertRunnerTest.batchesShrinkToTheTenantsThrottle`.
+- **The tester's script:** passes.

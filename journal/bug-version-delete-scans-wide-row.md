@@ -6,3 +6,4 @@
 - **Fix:** `StoredRow` opens the row once, seeks to each column, and gives HBase's matcher only those cells and the family's tombstones. A delete of a family version still reads its row, twice in all.
 - **Cost:** A reset lists up to twice `VERSIONS` puts, plus one for each further delete. That was already its upper bound.
 - **Test:** `ColumnResetTest.otherColumnsOfAWideRowAreNotRead`.
+- **On a cluster:** an overwritten row of 250,000 columns was reverted in 60 s, and the slowest put to its region took 3.5 s. The row of 1,500,000 columns was not run again.
