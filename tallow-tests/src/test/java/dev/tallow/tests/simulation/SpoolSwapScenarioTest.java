@@ -20,6 +20,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant's mode or id changes, and a copy from before that replaces the spool. */
 @ExtendWith(SimulationLogging.class)
@@ -84,6 +85,25 @@ class SpoolSwapScenarioTest {
                 setMode(simulation, Mode.ACTIVE);
               });
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the queue has one mode, which the exclusion replaces",
+      withExceptions = AssertionError.class)
+  void pauseOutlastsADropDuringAnExclusion() throws IOException {
+    AtomicReference<TenantSpool> queue = new AtomicReference<>();
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          queue.set(openQueue(simulation));
+          simulation.onceExcluded.add(TENANT);
+          simulation.scheduler.schedule(15_000, () -> setMode(simulation, Mode.PAUSED));
+          simulation.scheduler.schedule(20_000, () -> simulation.setExcluded(TENANT));
+          simulation.scheduler.schedule(25_000, () -> simulation.cluster.dropNamespace(TENANT));
+        });
+
+    assertThat(queue.get().refresh().mode()).isEqualTo(Mode.PAUSED);
   }
 
   @Test
