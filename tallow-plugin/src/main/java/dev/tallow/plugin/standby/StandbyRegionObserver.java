@@ -10,6 +10,7 @@ import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.RegionProbeService;
 import dev.tallow.plugin.VersionLimitObserver;
+import dev.tallow.plugin.WalSplitMode;
 import dev.tallow.plugin.source.CellTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -21,6 +22,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.Server;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -71,6 +73,11 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   @Override
   @SuppressWarnings("rawtypes")
   public void start(CoprocessorEnvironment environment) {
+    if (PluginLinkage.findFault(getClass()).isEmpty()
+        && ((RegionCoprocessorEnvironment) environment).getOnlineRegions()
+            instanceof Server server) {
+      WalSplitMode.disableSplitToHFiles(server.getConfiguration());
+    }
     region = ((RegionCoprocessorEnvironment) environment).getRegion();
     if (PluginLinkage.findFault(getClass()).isEmpty() && region instanceof HRegion started) {
       CoprocessorReload.findRunningObserver(started, getClass())
