@@ -143,7 +143,7 @@ public final class Repository implements Catalog {
     return listErasedTenants().contains(tenant);
   }
 
-  Set<TenantId> listErasedTenants() throws IOException {
+  public Set<TenantId> listErasedTenants() throws IOException {
     tenants.get();
     return erasedTenants;
   }
