@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -276,11 +275,7 @@ public final class StandbyApplier implements Closeable {
   private static boolean isPromotedThrough(CatalogState state, Segment net) {
     return state.standby().promotionRequested()
         && StandbyStatus.computeAppliedTime(state) == net.from()
-        && !net.lacksProof()
-        && net.listStandbyOperations().stream()
-            .allMatch(timed -> Step.changesNoTable(timed.operation()))
-        && state.standby().replica().tombstones().maxTimestamp()
-            <= Objects.requireNonNull(net.superseded()).origin();
+        && StandbyStatus.canApplyAsOneStep(state.standby(), net);
   }
 
   /**
