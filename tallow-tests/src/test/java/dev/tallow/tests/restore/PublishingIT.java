@@ -55,6 +55,11 @@ class PublishingIT {
   }
 
   @Test
+  void stagingOfAJobThatTheRepositoryLacksIsDropped(@TempDir Path directory) throws IOException {
+    StagingCases.checkOrphanRemoval(client.getSite(), directory);
+  }
+
+  @Test
   void publishingRecognizesItsCloneAfterASplit() throws IOException {
     new PublishingCase(client.getSite(), admin, "split_clone").checkSplitClone();
   }
