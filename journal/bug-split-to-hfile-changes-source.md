@@ -5,4 +5,4 @@
 - **Cause.** HBase writes the recovered HFiles without tags, and loads them without a hook or a check of their sequence ids.
 - **Fix.** The source's plugin sets the key to `false` in each RegionServer, before that can split a WAL.
 - **Cost.** The source recovers from recovered edits, HBase's default, for all namespaces and also under the kill switch.
-- **Test.** `WalSplitModeTest.sourceKeepsACellTtl`.
+- **Test.** `WalSplitModeTest.sourceKeepsACellTtl`, which failed before. The reproduction passes on a cluster.
