@@ -12,5 +12,3 @@ Unless a row names a test or a run, it was examined only by reading the code.
 | An interrupted promotion applies a coprocessor twice. A standby of 0.2.0 keeps FIFO compaction. | [Each epoch suspends both](bug-interrupted-promotion-never-ends.md) before it applies log. |
 | A resumed server lists an outdated failback step. | The source does not fence a branch that has failed back, and [the step gets no plan](bug-stale-agent-starts-ended-failback.md). |
 | An emptied repository or `uninstall` leaves the source fenced. | It does, since only a server's word lifts a fence. [Any later failback of the name](bug-rollback-leaves-source-fenced.md) or the kill switch lifts it. In one run, an emptied repository recorded the promotion again, and the failback returned all 100 promoted rows. The lost sync point showed as 1970-01-01. |
-
-Not examined: a promoted tenant whose cuts DDL or region moves keep discarding.
