@@ -6,3 +6,4 @@
 - **Fix:** The copy records it as a suspended attribute, which the failback restores.
 - **Cost:** The promotion warns of that attribute. A standby that an earlier release altered gets the record with its next schema change or reload.
 - **Test:** `StoreFileTrackersTest`, which failed before.
+- **The tester's script:** passes (one run).

@@ -6,3 +6,4 @@
 - **Fix:** As for an invalid type, the parser has consumed the cell, so only its table is invalidated.
 - **Cost:** That table has a reported gap. The cell is not logged, because the standby's RegionServer could not replay it from its own WAL. Without a block encoding HBase cannot read the flushed cell either, and neither can a full.
 - **Test:** `InvalidEntryTest`, whose three new cases failed before.
+- **The tester's script:** passes (one run).

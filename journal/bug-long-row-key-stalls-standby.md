@@ -6,3 +6,4 @@
 - **Fix:** `CellClient` locates regions, and starts scans, by the longest prefix that fits. No region boundary is that long.
 - **Cost:** None for shorter rows. Reverts use another client, which was not changed.
 - **Test:** `StandbyRowCases.rowKeyOfTheMaximumLengthIsWrittenAndRepaired`.
+- **The tester's script:** passes (one run).
