@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -84,8 +85,10 @@ public final class FullRecords {
         (known, added) -> Comparators.max(known, added, Comparator.comparingLong(Entry::cut)));
   }
 
-  void recordFull(TenantId tenant, Backup full) {
-    addEntry(new Entry(new Key(tenant, full.isTableFull()), full.started(), full.requireCut()));
+  /** {@code full} lacks {@code storedCut} if the repository went back just after that commit. */
+  void recordFull(TenantId tenant, Backup full, long storedCut) {
+    long cut = Objects.requireNonNullElse(full.cut(), storedCut);
+    addEntry(new Entry(new Key(tenant, full.isTableFull()), full.started(), cut));
   }
 
   /** Fails the running full {@code backupId} and throws if {@code cut} may be its second one. */

@@ -294,7 +294,7 @@ public final class TenantRepository implements TenantCatalog {
     fullRecords.requireFirstCut(this, backupId, stored.cut(), clock.millis());
     CatalogState state =
         commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
-    fullRecords.recordFull(tenant, Chains.requireBackup(tenant, state, backupId));
+    fullRecords.recordFull(tenant, Chains.requireBackup(tenant, state, backupId), stored.cut());
   }
 
   void storeFull(

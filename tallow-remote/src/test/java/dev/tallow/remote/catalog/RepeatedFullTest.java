@@ -66,6 +66,16 @@ class RepeatedFullTest {
   }
 
   @Test
+  void cutIsRecordedIfTheCommitReturnsTheStateOfTheCopy() throws IOException {
+    copy.repository
+        .getFullRecords()
+        .recordFull(copy.catalog.getTenant(), copy.getBackup(backupId), cut);
+
+    assertThatThrownBy(() -> copy.storeFull(backupId, logFrom, copy.appendRow()))
+        .hasMessageContaining("an older copy");
+  }
+
+  @Test
   void fullCompletesAgainWithItsFirstCut() throws IOException {
     synchronizeMarkers();
 
