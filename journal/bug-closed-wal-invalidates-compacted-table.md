@@ -9,4 +9,4 @@
   Any other failure of the append or of the compaction is still a loss.
 - **Cost.** One record in the spool.
 - **Not changed.** A WAL that closes between a region's open marker and the markers of its pending changes still invalidates the table: a read may already show what those markers describe.
-- **Test.** `PurgeRecorderTest.closedWalDefersThePurgeToTheNextOpening`, on a real region. Both cases failed without the fix, one with the campaign's message.
+- **Test.** `ClosedWalTest.closedWalDefersThePurgeToTheNextOpening`, on a real region. Both cases failed without the fix, one with the campaign's message.

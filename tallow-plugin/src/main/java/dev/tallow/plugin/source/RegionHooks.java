@@ -329,7 +329,12 @@ final class RegionHooks extends VersionLimitObserver {
       ScanType type,
       ScanOptions options,
       CompactionLifeCycleTracker tracker,
-      CompactionRequest request) {
+      CompactionRequest request)
+      throws NotServingRegionException {
+    if (request != null) {
+      Hook.runGuarded(
+          () -> fileChanges.waitForLoads(request), NotServingRegionException.class, cause -> {});
+    }
     liftLimits(store, type, options);
     Hook.runGuarded(
         () -> {
