@@ -331,10 +331,8 @@ final class RegionHooks extends VersionLimitObserver {
       CompactionLifeCycleTracker tracker,
       CompactionRequest request)
       throws NotServingRegionException {
-    if (request != null) {
-      Hook.runGuarded(
-          () -> fileChanges.waitForLoads(request), NotServingRegionException.class, cause -> {});
-    }
+    Hook.runGuarded(
+        () -> fileChanges.waitForLoads(request), NotServingRegionException.class, cause -> {});
     liftLimits(store, type, options);
     Hook.runGuarded(
         () -> {

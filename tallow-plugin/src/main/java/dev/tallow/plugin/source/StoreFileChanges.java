@@ -190,8 +190,11 @@ final class StoreFileChanges {
    *
    * @throws NotServingRegionException if only the region's next opening can log such a load
    */
-  void waitForLoads(CompactionRequest request)
+  void waitForLoads(@Nullable CompactionRequest request)
       throws InterruptedException, NotServingRegionException {
+    if (request == null) {
+      return;
+    }
     long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(RegionHooks.LOCK_TIMEOUT_SECONDS);
     while (request.getFiles().stream()
             .anyMatch(file -> pendingLoadedFiles.contains(file.getPath().getName()))
