@@ -27,6 +27,7 @@ import org.apache.hadoop.hdfs.protocol.DSQuotaExceededException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MasterJournalTest {
   private static final TableName TABLE = TableName.valueOf("a:t");
@@ -44,7 +45,10 @@ class MasterJournalTest {
         }
 
         @Override
-        public void setFlag(String process, boolean backlogged) {
+        public void setFlag(String process, boolean backlogged) throws IOException {
+          if (!isZooKeeperReachable) {
+            throw new IOException("ZooKeeper is unreachable");
+          }
           if (backlogged) {
             backloggedProcesses.add(process);
           } else {
@@ -53,6 +57,7 @@ class MasterJournalTest {
         }
       };
   private final Configuration configuration = new Configuration();
+  private volatile boolean isZooKeeperReachable = true;
   @TempDir private File directory;
 
   /** Runs {@link #PAUSE} once, just before the rename that commits a file of the journal. */
@@ -158,6 +163,22 @@ class MasterJournalTest {
 
     startMaster(101, false);
     startMaster(102, false);
+
+    assertThat(listKinds()).containsExactly(Kind.LOSS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the successor finds neither the record nor a backlog flag",
+      withExceptions = AssertionError.class)
+  void masterThatDiesWithoutHdfsAndZooKeeperIsALoss() throws IOException {
+    MasterJournal former = startMaster(200, false);
+    DISCONNECTED_MASTER.set(200);
+    isZooKeeperReachable = false;
+    former.append(Kind.DISABLE_TABLE, TABLE);
+
+    isZooKeeperReachable = true;
+    startMaster(201, false);
 
     assertThat(listKinds()).containsExactly(Kind.LOSS);
   }

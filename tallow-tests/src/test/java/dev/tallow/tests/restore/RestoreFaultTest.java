@@ -1,6 +1,7 @@
 package dev.tallow.tests.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
@@ -53,6 +54,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores into targets that hold no data, while a site or the repository fails. */
 @Timeout(300)
@@ -229,6 +231,19 @@ class RestoreFaultTest {
     assertThat(restores.listJobs()).extracting(RestoreStatus::id).containsExactly(id);
     assertThat(restores.listRemoteTargets()).containsExactly("copy");
     assertThat(other.store().getDirectory().listActive()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a job that started in the repository stores its progress only there",
+      withExceptions = AssertionError.class)
+  void runningRestoreCompletesWithAFullRepository() throws IOException {
+    String id = submitRestore(RestoreRequest.Site.REMOTE);
+    failsBeforeWrite = name -> true;
+
+    assertThatCode(() -> runJobs(context)).doesNotThrowAnyException();
+
+    assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.COMPLETE);
   }
 
   @Test

@@ -107,6 +107,32 @@ class SpoolSwapScenarioTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "tenants of one name share a queue, whose mode a registration resets",
+      withExceptions = AssertionError.class)
+  void pauseOutlastsANewNamespaceWithTheSameName() throws IOException {
+    AtomicReference<Simulation> finished = new AtomicReference<>();
+    AtomicReference<TenantId> pausedTenant = new AtomicReference<>();
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          finished.set(simulation);
+          simulation.onceExcluded.add(TENANT);
+          simulation.scheduler.schedule(
+              15_000,
+              () -> {
+                setMode(simulation, Mode.PAUSED);
+                pausedTenant.set(simulation.repository.findTenant(TENANT).orElseThrow());
+              });
+          simulation.scheduler.schedule(20_000, () -> simulation.cluster.recreateNamespace(TENANT));
+        });
+
+    assertThat(finished.get().peekCatalog(pausedTenant.get()).dropped())
+        .as("the paused tenant's drop is sent")
+        .isFalse();
+  }
+
+  @Test
   void recreatedNamespaceRecoversAlthoughTheMasterDoesNotRepeatItsDrop() {
     Map<String, Long> counts =
         Simulation.run(
