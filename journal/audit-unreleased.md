@@ -14,7 +14,7 @@ Independent testers (models) ran these on 12e364af, on one machine at a load of 
 | Clients | S3 paging, faults and outages; a failing webhook receiver; tokens; key rotation; 16 sets of table attributes; the dashboard in Chromium | | Five finds |
 
 A fourth tester tried the later fixes of holds, tenant ids, source rollbacks, late reopenings, dropped tenants, master keys and reverts on 8ee3b73c, mostly once each.
-They held, apart from three finds, none of them a wrong restore. A reviewer (a model) read every changed check up to b8d0e746, and named six that were weaker. Five are restored; `RevertModelIT` keeps [one exemption](suspicions-revert.md).
+They held, apart from three finds, none of them a wrong restore. A reviewer (a model) read every changed check up to b8d0e746, and named six that were weaker. All six are restored.
 A second reviewer read the later changes. Its one remaining objection: that test's concurrent writer now makes 400 writes, and nothing asserts that they overlap the job.
 It also noted that `PluginLinkage` does not check the private fields that the plugin reaches by reflection.
 

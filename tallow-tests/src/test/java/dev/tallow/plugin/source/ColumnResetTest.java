@@ -20,7 +20,6 @@ import org.apache.hadoop.hbase.ipc.RpcCall;
 import org.apache.hadoop.hbase.ipc.RpcServer;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,8 +27,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ColumnResetTest {
   private static final byte[] KEY = {'k'};
 
-  @Test
-  void columnIsReadAfterItsClientHasDisconnected(@TempDir Path directory) throws IOException {
+  @ParameterizedTest
+  @EnumSource(names = {"Delete", "DeleteFamilyVersion"})
+  void columnIsReadAfterItsClientHasDisconnected(KeyValue.Type type, @TempDir Path directory)
+      throws IOException {
     try (Closer resources = Closer.create()) {
       HRegion region =
           LocalRegions.createRegion(
@@ -43,10 +44,7 @@ class ColumnResetTest {
       resources.register(RpcServer::unsetCurrentCall);
       List<ColumnReset> resets = new ArrayList<>();
 
-      ColumnReset.readColumns(
-          List.of(new KeyValue(KEY, KEY, KEY, 1, KeyValue.Type.DeleteFamilyVersion)),
-          region,
-          resets::add);
+      ColumnReset.readColumns(List.of(new KeyValue(KEY, KEY, KEY, 1, type)), region, resets::add);
 
       assertThat(resets).hasSize(1);
       assertThatThrownBy(() -> region.get(new Get(KEY)))

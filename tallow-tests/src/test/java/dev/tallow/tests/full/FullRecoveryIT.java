@@ -13,6 +13,7 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -65,7 +66,10 @@ class FullRecoveryIT {
     tenant.putRows(table, IntStream.range(0, 100), 100);
     tenant.waitUntilBackedUp();
     byte[] parent = tenant.admin.getRegions(table).get(0).getRegionName();
-    tenant.admin.splitRegionAsync(parent, new byte[] {'8'}).get();
+    tenant
+        .admin
+        .splitRegionAsync(parent, new byte[] {'8'})
+        .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     tenant.waitUntilBackedUp();
 
     assertRestoredRegionCount(tenant, 2);

@@ -151,12 +151,13 @@ class LargeFullTest {
       for (int count = 0; count < 4; count++) {
         endlessFulls.add(executor.submit(() -> writer.writeFull(catalog, endlessId)));
       }
-      endlessStarts.await();
-
-      assertThat(executor.submit(() -> writer.writeFull(small, smallId)))
-          .succeedsWithin(Duration.ofMinutes(1));
-
-      catalog.abortFull(endlessId, Backup.State.CANCELLED, "test");
+      try {
+        assertThat(endlessStarts.await(1, TimeUnit.MINUTES)).isTrue();
+        assertThat(executor.submit(() -> writer.writeFull(small, smallId)))
+            .succeedsWithin(Duration.ofMinutes(1));
+      } finally {
+        catalog.abortFull(endlessId, Backup.State.CANCELLED, "test");
+      }
       for (Future<?> full : endlessFulls) {
         assertThatThrownBy(() -> full.get(1, TimeUnit.MINUTES)).hasMessageContaining("cancelled");
       }

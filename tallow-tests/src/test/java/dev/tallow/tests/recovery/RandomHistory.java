@@ -53,7 +53,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 /** Writes a seeded history to one table, in rounds, and records each column's events. */
 final class RandomHistory {
   private static final int ROWS_PER_PROFILE = 300;
-  private static final int CONCURRENT_WRITE_COUNT = 150;
+  private static final int CONCURRENT_WRITE_COUNT = 400;
   private static final List<String> QUALIFIERS = List.of("a", "b");
   private static final List<String> FAMILIES =
       List.of("one", "three", "kept", "ttl", "mob", "nvb1", "nvb2");

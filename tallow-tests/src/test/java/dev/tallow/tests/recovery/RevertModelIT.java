@@ -131,11 +131,10 @@ class RevertModelIT {
 
   /** A raw scan also shows cells that the job would delete again, unless its server failed. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void writeInFlightDoesNotFollowATruncationOrSnapshotRestore(boolean restoresSnapshot)
-      throws Exception {
+  @ValueSource(strings = {"truncation", "restore", "recreation"})
+  void writeInFlightDoesNotFollowATruncationOrSnapshotRestore(String operation) throws Exception {
     try (Admin admin = connection.getAdmin();
-        Table table = reverts.createTable("emptied_" + restoresSnapshot, newFamily("d"))) {
+        Table table = reverts.createTable("emptied_" + operation, newFamily("d"))) {
       TableName name = table.getName();
       admin.snapshot(name.getQualifierAsString(), name);
 
@@ -144,9 +143,13 @@ class RevertModelIT {
               table,
               () -> {
                 admin.disableTable(name);
-                if (restoresSnapshot) {
+                if (operation.equals("restore")) {
                   admin.restoreSnapshot(name.getQualifierAsString(), false);
                   admin.enableTable(name);
+                } else if (operation.equals("recreation")) {
+                  var descriptor = admin.getDescriptor(name);
+                  admin.deleteTable(name);
+                  admin.createTable(descriptor);
                 } else {
                   admin.truncateTable(name, false);
                 }
