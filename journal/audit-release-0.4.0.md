@@ -33,3 +33,16 @@ The phases of promotion and failback, except `freezing`, were sampled with 22 te
 | P5 | Held; the worst age was 192 s. |
 
 Not checked: eviction at the cap, scale, clocks, power loss, NameNode failover, HTTPS, keys, directory repositories, the dashboard, kills of HBase in each phase of a failback, and an emptied repository during one.
+
+## Tests of the fixes
+
+Two more testers (models) tried the fixes up to affd3b7a, mostly once each. They found one regression, in reverts, and four incomplete fixes. The corrections and later fixes have had no independent test.
+Neither have drops after rollbacks, pins, drills, holds in a full shard, suspended attributes, promotions with a full or older repository, or a process that dies in a NameNode outage.
+
+## Leads, each seen once or only read
+
+- A restore of huge cells that waits for a dead source holds part of `HeapBudget.RANGES`. A large reservation of a standby could then block other tenants' loads.
+- After an 11 s pause of the only server, `standby failback --timeout 80s` exited with 1 after 10 s, and changed nothing.
+- A split inside a net segment makes a promotion reload the whole standby, probably because of the purge that follows it.
+- Including a paused tenant again logged "an operator resumed the tenant".
+- One recovery in the fault campaign took 311 s, over its limit of 300 s, and the campaign reported no finding for it.

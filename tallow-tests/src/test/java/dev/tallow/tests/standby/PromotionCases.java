@@ -229,7 +229,7 @@ interface PromotionCases {
     tenant.applyAndCompare();
   }
 
-  private static void promoteWithStaleTombstones(ScriptedTenant tenant) throws Exception {
+  static void promoteWithStaleTombstones(ScriptedTenant tenant) throws Exception {
     applyPurge(tenant);
     StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
     tenant.runApplier();
