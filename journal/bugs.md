@@ -6,7 +6,11 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 
 - [Continuous DDL keeps a promoted tenant without a backup](bug-continuous-ddl-blocks-promoted-fulls.md)
 - [A drop during an exclusion ends a pause](bug-excluded-drop-ends-pause.md)
+- [A full repository stalls a running restore](bug-full-repository-stalls-running-restore.md)
+- [A master without HDFS and ZooKeeper can lose DDL without a gap](bug-isolated-master-loses-ddl.md)
 - [A failback after --keep-copy returns purged tombstones to the source](bug-keep-copy-failback-restores-purged-tombstones.md)
+- [A RegionServer that dies in a NameNode outage can hide a gap](bug-namenode-outage-loses-loss-record.md)
+- [A new namespace ends the pause of its predecessor](bug-new-namespace-ends-pause.md)
 - [A standby's column briefly lacks a version under `NEW_VERSION_BEHAVIOR`](bug-nvb-standby-briefly-lacks-version.md)
 - [A restore shows a version that a flush had dropped below an expiring one](bug-restore-uncovers-dropped-version.md)
 - [A rollback during trimming can leave a commit log corrupt](bug-rollback-corrupts-commit-log.md)

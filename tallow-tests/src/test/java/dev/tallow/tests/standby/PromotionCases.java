@@ -9,14 +9,25 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.full.SnapshotReader;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.full.CutSource;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.tests.plugin.LocalFiles;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
@@ -34,6 +45,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The tombstones and the table states that a promoted copy has. */
 interface PromotionCases {
@@ -41,6 +53,8 @@ interface PromotionCases {
   ScriptedTenant createTenant(String name) throws Exception;
 
   Connection getRemoteConnection() throws IOException;
+
+  HBaseSite openSite();
 
   @Test
   default void promotedCopyHasExactlyTheTombstonesOfTheSource() throws Exception {
@@ -168,6 +182,25 @@ interface PromotionCases {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "only a write removes such a tombstone",
+      withExceptions = AssertionError.class)
+  default void cutOfAKeptCopyHasNoPurgedTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("kept_cut");
+    promoteWithStaleTombstones(tenant);
+
+    var source =
+        new HBaseCutSource(openSite(), () -> new Settings(Map.of()), InstantSource.system());
+    CutSource.Table table = source.takeCut("kept_cut", 0).tables().get(0);
+
+    try (CellCursor cells = new SnapshotReader(table.opener(), table.snapshot(), KeyRange.ALL)) {
+      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+        assertThat(cell.type()).isEqualTo(CellType.PUT);
+      }
+    }
+  }
+
+  @Test
   default void keptCopyShowsABulkLoadBelowAPurgedTombstone() throws Exception {
     ScriptedTenant tenant = createTenant("kept_load");
     promoteWithStaleTombstones(tenant);
@@ -229,7 +262,7 @@ interface PromotionCases {
     tenant.applyAndCompare();
   }
 
-  static void promoteWithStaleTombstones(ScriptedTenant tenant) throws Exception {
+  private static void promoteWithStaleTombstones(ScriptedTenant tenant) throws Exception {
     applyPurge(tenant);
     StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
     tenant.runApplier();

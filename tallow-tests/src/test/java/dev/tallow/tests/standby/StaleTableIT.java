@@ -8,31 +8,24 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.Closer;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
-import dev.tallow.common.full.SnapshotReader;
-import dev.tallow.common.model.Cell;
-import dev.tallow.common.model.CellCursor;
-import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
-import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.failover.PromotedCopies.CopyFence;
-import dev.tallow.remote.full.CutSource;
 import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.InstantSource;
 import java.util.Map;
 import java.util.Set;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
@@ -53,7 +46,6 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Jobs, re-baselines and invalidated tables at a real standby, fed with scripted logs. */
 class StaleTableIT implements PromotionCases {
@@ -71,7 +63,8 @@ class StaleTableIT implements PromotionCases {
     resources.close();
   }
 
-  private HBaseSite openSite() {
+  @Override
+  public HBaseSite openSite() {
     Settings settings =
         new Settings(
             Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
@@ -103,25 +96,6 @@ class StaleTableIT implements PromotionCases {
     tenant.applyAndCompare();
     validTime = tenant.sealSegment();
     return tenant;
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "only a write removes such a tombstone",
-      withExceptions = AssertionError.class)
-  void cutOfAKeptCopyHasNoPurgedTombstone() throws Exception {
-    ScriptedTenant tenant = createTenant("kept_cut");
-    PromotionCases.promoteWithStaleTombstones(tenant);
-
-    var source =
-        new HBaseCutSource(openSite(), () -> new Settings(Map.of()), InstantSource.system());
-    CutSource.Table table = source.takeCut("kept_cut", 0).tables().get(0);
-
-    try (CellCursor cells = new SnapshotReader(table.opener(), table.snapshot(), KeyRange.ALL)) {
-      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
-        assertThat(cell.type()).isEqualTo(PUT);
-      }
-    }
   }
 
   private ScriptedTenant createInvalidatedTenant(String name) throws Exception {
