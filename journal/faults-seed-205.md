@@ -2,6 +2,8 @@
 
 All ran on one machine of 32 cores that other work shared.
 
+A third run, on a build with the fixes, had no finding when it was stopped in round 4 to free the machine.
+
 ## The campaign
 
 `bin/tallow bench faults --seed 205 --round 3m`

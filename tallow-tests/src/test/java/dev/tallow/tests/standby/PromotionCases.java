@@ -11,7 +11,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.SnapshotReader;
-import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
@@ -194,7 +193,7 @@ interface PromotionCases {
     CutSource.Table table = source.takeCut("kept_cut", 0).tables().get(0);
 
     try (CellCursor cells = new SnapshotReader(table.opener(), table.snapshot(), KeyRange.ALL)) {
-      for (Cell cell = cells.next(); cell != null; cell = cells.next()) {
+      for (var cell = cells.next(); cell != null; cell = cells.next()) {
         assertThat(cell.type()).isEqualTo(CellType.PUT);
       }
     }
