@@ -2,8 +2,6 @@
 
 All ran on one machine of 32 cores that other work shared.
 
-A third run, on a build with the fixes, had no finding when it was stopped in round 4 to free the machine.
-
 ## The campaign
 
 `bin/tallow bench faults --seed 205 --round 3m`
@@ -12,6 +10,7 @@ A third run, on a build with the fixes, had no finding when it was stopped in ro
 | --- | --- | --- | --- |
 | e534715b | 20 to 191 | about 600, stopped for the fix | [A closed WAL invalidated a table](bug-closed-wal-invalidates-compacted-table.md). |
 | 7bf36cb7 with that fix | 88 to 369 | 1,064 in 49 min, complete | Two findings from [a load that was compacted before its marker](bug-load-compacted-before-its-marker.md). No wrong result. It reached the emptied spool, and attempted every restore. |
+| f5274308 with both fixes | 80 to 230 | over 547, stopped in round 4 | No finding. Stopped to free the machine. |
 
 ## Regions that stay offline for four minutes
 
