@@ -25,14 +25,14 @@ and counts each attempt. When the new master answers that it is not running yet,
 
 The regions were `hbase:meta` and `hbase:namespace`, so the master could not initialize, and it polls them only once a minute by then. In the second run a standby then needed 70 s to reload, at a load of 250 to 300.
 Tallow has no part in that wait. It is the likely cause of the [earlier stall with this seed](faults-storage-swaps.md#runs-of-1000-faults), whose logs are lost.
-The dev cluster now sets the pause to 50 ms. The campaign keeps HBase's default.
+The dev cluster and the campaign keep HBase's default, because a shorter pause would ease their faults.
 
 ## Store swaps in the simulation
 
-Two runs of 2,000 seeds, on different commits, had five failures. Three were bugs: [reordered writes](bug-lost-id-gap-reorders-writes.md), [a stall](bug-older-spool-stalls-recreated-namespace.md) and [an unrecorded cut](bug-rollback-after-commit-loses-cut-record.md). A third run, with the fixes and the checks below, had none.
+Two runs of 2,000 seeds, on different commits, had five failures. Three were bugs: [reordered writes](bug-lost-id-gap-reorders-writes.md), [a stall](bug-older-spool-stalls-recreated-namespace.md) and [an unrecorded cut](bug-rollback-after-commit-loses-cut-record.md). A third run, with the fixes and an exemption for the case below, had none.
 
-In seeds 1470 and 1810 the checker was wrong. A replaced repository lacked a backfill part and no later log, so neither site could tell which store had lost it. The gap named both, under the cause `capture_loss`.
-`BoundedRetention` now accepts that message for a net segment that precedes a repository swap. `ExactRestoreJobs` accepts a failed job only if it started before the swap.
+In seeds 1470 and 1810, a replaced repository lacked a backfill part and no later log, so neither site could tell which store had lost it. The gap named both, under the cause `capture_loss`.
+The runbook promises `repository_loss`, so a reviewer (a model) rejected the exemption, and the wrong cause is open. `ExactRestoreJobs` accepts a failed job only if it started before the swap.
 
 ## Catch-up with counters
 

@@ -185,9 +185,8 @@ class LinkTransportTest {
     callers.submit(() -> retryEcho(client, tenant, payload));
     await().atMost(TIMEOUT).until(() -> rig.toRemote.getDeliveredBytes() > 60_000_000);
     rig.setConditions(2, 80);
-    // Excludes the bytes in flight, which arrive at the old rate and delay no log.
-    long startBytes = rig.toRemote.getEnqueuedBytes();
-    await().atMost(TIMEOUT).until(() -> rig.toRemote.getEnqueuedBytes() > startBytes + 200_000);
+    long startBytes = rig.toRemote.getDeliveredBytes();
+    await().atMost(TIMEOUT).until(() -> rig.toRemote.getDeliveredBytes() > startBytes + 200_000);
     Query query = new Query("log", 0);
     await()
         .atMost(TIMEOUT)
@@ -196,7 +195,7 @@ class LinkTransportTest {
             () ->
                 client.call(ECHO, tenant, TrafficClass.LIVE_LOG, query, new byte[50_000]) != null);
     // The window held up to 25 MB when the link slowed.
-    assertThat(rig.toRemote.getEnqueuedBytes() - startBytes).isLessThan(8_000_000);
+    assertThat(rig.toRemote.getDeliveredBytes() - startBytes).isLessThan(8_000_000);
   }
 
   private long getFullBytes() {

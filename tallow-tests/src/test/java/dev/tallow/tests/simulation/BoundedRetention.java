@@ -49,13 +49,7 @@ final class BoundedRetention extends Invariant {
         boolean justified =
             switch (gap.cause()) {
               case CAP_BREACH -> scheduler.scenario.tightCap();
-              case CAPTURE_LOSS ->
-                  scheduler.scenario.losesWals()
-                      || simulation.spoolSwap.isDone()
-                      // Without later log missing, neither site knows which store lost a backfill.
-                      || (segment.isNet()
-                          && simulation.repositorySwap.isDoneSince(segment.to())
-                          && gap.message().contains("the repository or the spool was replaced"));
+              case CAPTURE_LOSS -> scheduler.scenario.losesWals() || simulation.spoolSwap.isDone();
               case REPOSITORY_LOSS ->
                   simulation.repositorySwap.isDone()
                       || (segment.from() == 0 && followsRepeatedDrop(tenant));

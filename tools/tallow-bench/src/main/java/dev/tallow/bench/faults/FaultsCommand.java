@@ -228,8 +228,6 @@ public final class FaultsCommand implements Callable<Integer> {
           // DataNodes reserve a block for each open replica, and six of them share one disk.
           .withSiteProperty(site, "dfs.blocksize", "8388608")
           .withSiteProperty(site, "hbase.master.store.region.flush.size", "8388608")
-          // HBase's default, which the dev cluster shortens.
-          .withSiteProperty(site, HConstants.HBASE_RPC_SHORTOPERATION_RETRY_PAUSE_TIME, "1000")
           // Namespace calls hold master handlers until hbase:namespace is online again, and regions
           // need a free handler to report that they are.
           .withSiteProperty(site, HConstants.REGION_SERVER_HANDLER_COUNT, "60");
