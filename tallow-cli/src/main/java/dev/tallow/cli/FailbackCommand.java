@@ -20,9 +20,6 @@ import picocli.CommandLine.Parameters;
     name = "failback",
     description = "Make the source equal to the promoted copy, and move the tenant back to it.")
 final class FailbackCommand extends Subcommand {
-  /** A server refuses the request for a few seconds after a pause. */
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
-
   @Parameters(paramLabel = "TENANT")
   String tenant;
 
@@ -36,17 +33,8 @@ final class FailbackCommand extends Subcommand {
     String path =
         ApiClient.formatPath("/v1/tenants/%s/standby/failback?dry_run=%s", tenant, dryRun.isSet);
     RecoveryViews.Failback started =
-        new Poller(dryRun.isSet ? Duration.ZERO : START_TIMEOUT)
-            .poll(
-                () ->
-                    Optional.of(
-                        getRemoteApi()
-                            .post(
-                                path,
-                                Map.of(),
-                                ApiClient.DEFAULT_TIMEOUT,
-                                RecoveryViews.Failback.class)),
-                () -> "no server accepted the request");
+        getRemoteApi()
+            .post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, RecoveryViews.Failback.class);
     RecoveryViews.Failback failback = dryRun.isSet ? started : waitForFailback(started);
     print(
         failback,

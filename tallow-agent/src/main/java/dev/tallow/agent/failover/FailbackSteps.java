@@ -14,7 +14,6 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Failures;
-import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.restore.SourceReplacer;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
@@ -50,10 +49,7 @@ final class FailbackSteps {
   private final ExecutorService ddlExecutor;
 
   /** Each poll repeats these, so a tenant that waits for its re-baseline occupies no thread. */
-  private final Map<TenantId, PendingReport> pendingReports = new ConcurrentHashMap<>();
-
-  /** {@code bypassCount} is that of {@link SourceFences#clearFenceBypass}, before the barrier. */
-  private record PendingReport(FailoverMethods.Report report, long bypassCount) {}
+  private final Map<TenantId, FailoverMethods.Report> pendingReports = new ConcurrentHashMap<>();
 
   FailbackSteps(
       AgentContext context, LinkClient link, CaptureClock captureClock, SourceFences sourceFences) {
@@ -76,24 +72,19 @@ final class FailbackSteps {
             .call(FailoverMethods.REPORT_FINISHED, branch, finished)
             .ended();
       }
-      PendingReport pending = pendingReports.get(branch);
-      if (pending != null
-          && pending.report().step().isSameStep(step)
-          && pending.bypassCount() == clearFenceBypass(branch, step)) {
-        return sendReport(pending.report());
+      FailoverMethods.Report pending = pendingReports.get(branch);
+      if (pending != null && pending.step().isSameStep(step)) {
+        return sendReport(pending);
       }
       return switch (step.phase()) {
         case REQUESTED -> reportWhenRestorable(branch, step);
         case SENDING -> {
-          sourceFences.endEarlierAttempts(branch, step);
           buildStaging(getFull(branch, step));
           sourceFences.setReplaceable(branch.name(), true);
           yield reportWhenRestorable(branch, step);
         }
         case STAGED -> {
-          try (HBaseSite site = SourceFences.deriveAttemptSite(context.site(), branch, step)) {
-            replaceTables(site, getFull(branch, step));
-          }
+          replaceTables(getFull(branch, step));
           yield sendReport(new FailoverMethods.Report(branch, step, null, 0, null));
         }
         case REPLACED -> {
@@ -156,11 +147,9 @@ final class FailbackSteps {
    * The replacement is logged as a gap. Its intermediate states are therefore not restorable, and
    * the re-baseline is compared with the old tables instead of with dropped ones.
    */
-  private void replaceTables(HBaseSite site, FullRemote.FullId full)
-      throws IOException, InterruptedException {
+  private void replaceTables(FullRemote.FullId full) throws IOException, InterruptedException {
     String tenant = full.tenant().name();
-    SourceReplacer replacer = new SourceReplacer(site, ddlExecutor, full, readPlan(full));
-    sourceFences.requireNoBypass(tenant);
+    SourceReplacer replacer = new SourceReplacer(context.site(), ddlExecutor, full, readPlan(full));
     TenantSpool queue = context.spool().open(tenant);
     boolean registered = queue.refresh().tenant() != null;
     if (registered) {
@@ -180,7 +169,6 @@ final class FailbackSteps {
     String tenant = branch.name();
     TenantId source = null;
     long time = 0;
-    long bypassCount = clearFenceBypass(branch, step);
     try (org.apache.hadoop.hbase.client.Admin admin = context.site().getConnection().getAdmin()) {
       if (NamespaceSettingsConverter.hasNamespace(admin, tenant)) {
         time = waitForBarrier(tenant);
@@ -190,15 +178,8 @@ final class FailbackSteps {
       }
     }
     var report = new FailoverMethods.Report(branch, step, source, time, null);
-    pendingReports.put(branch, new PendingReport(report, bypassCount));
+    pendingReports.put(branch, report);
     return sendReport(report);
-  }
-
-  /** The report of phase SENDING is the last before the source's tables are dropped. */
-  private long clearFenceBypass(TenantId branch, Failover step) throws IOException {
-    return step.phase() == Failover.Phase.SENDING
-        ? sourceFences.clearFenceBypass(branch.name())
-        : 0;
   }
 
   private long waitForBarrier(String tenant) throws IOException, InterruptedException {

@@ -2,7 +2,6 @@ package dev.tallow.hbase.restore;
 
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.hbase.NamespaceSettingsConverter;
-import dev.tallow.hbase.OwnerGrants;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.remote.restore.RestoreSpec;
 import java.io.IOException;
@@ -12,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
-import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 
 /**
@@ -64,9 +62,6 @@ record TargetNamespace(Admin admin, RestoreSpec spec) {
     Map<String, String> tableNames =
         spec.tables().stream()
             .collect(Collectors.toMap(RestoreSpec.Table::source, RestoreSpec.Table::target));
-    for (String table : tableNames.values()) {
-      OwnerGrants.revokeGrant(admin, TableName.valueOf(getName(), table));
-    }
     List<String> warnings =
         new ArrayList<>(
             NamespaceSettingsConverter.applyQuotasAndGrants(

@@ -16,7 +16,6 @@ import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.RegionProbes;
 import dev.tallow.plugin.FlushProbe;
-import dev.tallow.plugin.source.StoreFileLinks;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -150,19 +149,12 @@ public final class HBaseSnapshotSource implements SnapshotSource {
               ? SnapshotType.SKIPFLUSH
               : SnapshotType.FLUSH;
       Map<String, Object> properties = Map.of("TTL", timeToLive.toSeconds());
-      try {
-        waitForSnapshot(
-            admin,
-            name,
-            admin.snapshotAsync(
-                new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)),
-            timeout);
-      } catch (IOException e) {
-        // HBase's procedure fails for such a name after the plugin has completed the snapshot.
-        if (StoreFileLinks.isLinkable(name) || !listSnapshots().containsKey(snapshotName)) {
-          throw e;
-        }
-      }
+      waitForSnapshot(
+          admin,
+          name,
+          admin.snapshotAsync(
+              new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)),
+          timeout);
     }
     long chunkBytes = settings.get().get(FullSettings.CHUNK_SIZE);
     return Optional.of(

@@ -246,8 +246,9 @@ final class SnapshotFiles {
 
   /** Opens a file, which the caller closes with {@code closeStoreFile(false)}. */
   HStoreFile openFile(HFileLink link) throws IOException {
-    String family = link.getOriginPath().getParent().getName();
-    Configuration store = configurationsByFamily.getOrDefault(family, configuration);
+    Configuration store =
+        configurationsByFamily.getOrDefault(
+            link.getOriginPath().getParent().getName(), configuration);
     StoreFileInfo info = new StoreFileInfo(store, fileSystem, link.getFileStatus(fileSystem), link);
     HStoreFile file = new HStoreFile(info, BloomType.NONE, CacheConfig.DISABLED);
     try {
@@ -257,8 +258,6 @@ final class SnapshotFiles {
       if (schema == null) {
         // These options are the table's current ones, which a drop or an alter can have changed.
         ScanFailures.throwIfDictionaryDiffers(file.getPath(), e);
-        ScanFailures.throwIfMasterKeyDiffers(
-            file.getPath(), e, configurationsByFamily.containsKey(family));
       }
       throw e;
     }

@@ -86,8 +86,7 @@ final class HBaseReplica implements StandbyReplica {
     return TableName.valueOf(namespace, table);
   }
 
-  /** An applier's fence also ends the frozen state that a finished failback has left. */
-  void installFence(boolean isApplier) throws IOException {
+  void installFence() throws IOException {
     StandbyMarks.createTableIfMissing(site.getConnection());
     try (Admin admin = openAdmin()) {
       if (NamespaceSettingsConverter.createNamespace(
@@ -107,12 +106,8 @@ final class HBaseReplica implements StandbyReplica {
       // A copy that was promoted before has the tenant's limits.
       Map<String, String> properties =
           new NamespaceAdapter(site.getConnection()).adaptForLoading(current.getConfiguration());
-      NamespaceDescriptor.Builder descriptor =
-          NamespaceDescriptor.create(namespace).addConfiguration(properties);
-      if (isApplier) {
-        descriptor.removeConfiguration(Fence.FROZEN_BRANCH_PROPERTY);
-      }
-      NamespaceClient.writeDescriptor(admin, descriptor.build(), fence);
+      NamespaceClient.writeDescriptor(
+          admin, NamespaceDescriptor.create(namespace).addConfiguration(properties).build(), fence);
       reloadFences(admin);
     }
   }
@@ -454,8 +449,7 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   @Override
-  public void promote(@Nullable NamespaceSettings settings, long maxStaleTimestamp)
-      throws IOException {
+  public void promote(@Nullable NamespaceSettings settings) throws IOException {
     try (Admin admin = openAdmin()) {
       adaptTables(admin, TableAdapter.Purpose.REMOTE_SERVING);
       if (settings != null) {
@@ -464,15 +458,8 @@ final class HBaseReplica implements StandbyReplica {
       Map<String, String> properties =
           new NamespaceAdapter(site.getConnection())
               .adaptForServing(DeferredSettings.applyQuotas(admin, namespace));
-      NamespaceDescriptor.Builder descriptor =
-          NamespaceDescriptor.create(namespace)
-              .addConfiguration(properties)
-              .removeConfiguration(Fence.FROZEN_BRANCH_PROPERTY);
-      if (maxStaleTimestamp >= 0) {
-        descriptor.addConfiguration(
-            Fence.STALE_TIMESTAMP_PROPERTY, Long.toString(maxStaleTimestamp));
-      }
-      writePromotedFence(admin, descriptor.build());
+      writePromotedFence(
+          admin, NamespaceDescriptor.create(namespace).addConfiguration(properties).build());
     }
     deleteRecords();
   }

@@ -135,11 +135,6 @@ public final class HBaseWalSource implements WalSource, Closeable {
   }
 
   @Override
-  public boolean isJournal(String server) {
-    return server.equals(JOURNAL_SERVER);
-  }
-
-  @Override
   public Set<String> listTenants() throws IOException {
     return cluster.namespaces().listNamespaces();
   }

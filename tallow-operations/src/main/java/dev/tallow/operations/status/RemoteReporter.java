@@ -17,7 +17,6 @@ import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Disproof;
-import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Suspects;
@@ -167,8 +166,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           describeSuspicion(state),
           state.controls(),
           PendingBackfill.of(state),
-          baseline,
-          Chains.findLiveChain(state).filter(NetSegments::hasLoss).isPresent());
+          baseline);
     }
 
     private static RemoteTenant.@Nullable Suspicion describeSuspicion(CatalogState state) {

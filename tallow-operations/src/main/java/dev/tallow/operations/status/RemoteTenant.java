@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
  * @param usage rates over the last hour of log
  * @param backfill null unless cuts await backfill
  * @param baseline null unless the recovery point awaits a running full
- * @param backfillLost whether the live chain has lost backfill, and awaits a baseline for that
  * @param suspicion null unless the repository holds a disproved chain
  */
 public record RemoteTenant(
@@ -40,8 +39,7 @@ public record RemoteTenant(
     @Nullable Suspicion suspicion,
     Controls controls,
     @Nullable PendingBackfill backfill,
-    @Nullable FullProgress baseline,
-    boolean backfillLost)
+    @Nullable FullProgress baseline)
     implements TenantReport {
 
   /** A stored report may lack {@code controls}. */
@@ -185,7 +183,6 @@ public record RemoteTenant(
         suspicion,
         newControls,
         backfill,
-        baseline,
-        backfillLost);
+        baseline);
   }
 }

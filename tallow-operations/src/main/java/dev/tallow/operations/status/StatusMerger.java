@@ -87,7 +87,6 @@ public final class StatusMerger {
               name,
               queue,
               catalog,
-              source != null && !queues.containsKey(name),
               remote != null,
               remote != null && now - remote.lastReceivedAt() <= maxLagMillis,
               link,

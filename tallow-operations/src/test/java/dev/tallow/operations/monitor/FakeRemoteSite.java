@@ -37,8 +37,7 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
             null,
             Controls.NONE,
             null,
-            null,
-            false);
+            null);
     report = new RemoteReport(newLink(true), 0, List.of(), List.of(), List.of(tenant));
   }
 

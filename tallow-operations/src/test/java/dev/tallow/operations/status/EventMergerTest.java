@@ -104,8 +104,7 @@ class EventMergerTest {
         null,
         Controls.NONE,
         null,
-        null,
-        false);
+        null);
   }
 
   @Test

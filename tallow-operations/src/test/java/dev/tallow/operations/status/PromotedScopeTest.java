@@ -42,8 +42,7 @@ class PromotedScopeTest {
             null,
             controls,
             null,
-            null,
-            false);
+            null);
     LinkStatus link = new LinkStatus(true, 0, 0, Map.of(), Map.of(), null);
     return new TenantScope(TENANT)
         .restrictRemote(

@@ -1,6 +1,5 @@
 package dev.tallow.plugin.source;
 
-import dev.tallow.plugin.PrivateField;
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -67,7 +66,8 @@ final class LoadSequenceIds {
     long newestId =
         request.getFiles().stream().mapToLong(StoreFile::getMaxSequenceId).max().orElse(bound);
     if (newestId < bound && PurgeRecorder.computePurgeLimit(store, request) >= bound) {
-      Field field = PrivateField.FILE_SEQUENCE_ID.getField();
+      Field field = HStoreFile.class.getDeclaredField("sequenceid");
+      field.setAccessible(true);
       // The files of one load share an id, and their order decides between equal keys. Raising all
       // of them, from the last in the store's order, keeps that order for concurrent reads too.
       List<StoreFile> files = new ArrayList<>(request.getFiles());

@@ -1,6 +1,5 @@
 package dev.tallow.plugin.source;
 
-import dev.tallow.plugin.PrivateField;
 import dev.tallow.plugin.QuotasAndGrants;
 import dev.tallow.plugin.source.JournalRecord.Kind;
 import java.io.IOException;
@@ -12,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -20,6 +20,7 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableState;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.MasterObserver;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.AbstractStateMachineTableProcedure;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Writes DDL to the journal. Table operations use procedure-level hooks, which HBase runs after its
  * own validation and runs again after a crash.
  */
-final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks {
+final class MasterHooks implements MasterObserver {
   private static final long DIRECTORY_TIMEOUT_MILLIS = 10_000;
 
   private final MasterServices master;
@@ -51,11 +52,6 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
 
   MasterHooks(MasterServices master) {
     this.master = master;
-  }
-
-  @Override
-  public MasterServices getMaster() {
-    return master;
   }
 
   /** Namespace hooks are not persisted, so a previous master may have skipped some. */
@@ -75,9 +71,7 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
 
   @Override
   public void preCreateNamespace(
-      ObserverContext<MasterCoprocessorEnvironment> context, NamespaceDescriptor namespace)
-      throws IOException {
-    ReplacementGuard.checkAttempt(master);
+      ObserverContext<MasterCoprocessorEnvironment> context, NamespaceDescriptor namespace) {
     runHook(namespace.getName(), () -> recordDropIfMissing(namespace.getName()));
   }
 
@@ -204,14 +198,30 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
   @Override
   public void preDisableTable(
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
-    ReplacementGuard.checkDrop(master, table);
+    checkReplacer(table);
   }
 
   @Override
   public void preDeleteTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
       throws IOException {
-    ReplacementGuard.checkDrop(master, table);
+    checkReplacer(table);
     SettingsRecorder.saveSettings(master, table.getNamespaceAsString());
+  }
+
+  /** Keeps an agent that was paused during a failback from dropping the new tables. */
+  private void checkReplacer(TableName table) throws IOException {
+    boolean refused;
+    try {
+      refused =
+          ClusterFlags.isReplacerCall()
+              && !new ClusterFlags(master.getConfiguration())
+                  .isReplaceable(table.getNamespaceAsString());
+    } catch (RuntimeException | Error e) {
+      throw new IOException("cannot tell whether a failback is replacing table " + table, e);
+    }
+    if (refused) {
+      throw new DoNotRetryIOException("no failback is replacing table " + table);
+    }
   }
 
   @Override
@@ -239,13 +249,10 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
     runHook(
         table,
         () -> {
-          Procedure<?> procedure = listProcedures(TruncateTableProcedure.class, table).get(0);
           List<byte[]> arguments =
               describeTable(
                   master.getTableDescriptors().get(table),
-                  PrivateField.TRUNCATION_PRESERVES_SPLITS.getField().getBoolean(procedure)
-                      ? master.getAssignmentManager().getRegionStates().getRegionsOfTable(table)
-                      : List.of());
+                  master.getAssignmentManager().getRegionStates().getRegionsOfTable(table));
           getJournal()
               .beginGeneration(
                   getIntent(TruncateTableProcedure.class, table), Kind.TRUNCATE_TABLE, arguments);
@@ -258,8 +265,6 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
     postCompletedEnableTableAction(context, table);
     completeIntent(TruncateTableProcedure.class, table);
     runHook(table, () -> getJournal().clearRaises(table));
-    // A standby creates the table again, which deletes its grants.
-    redefineGrants(table);
   }
 
   @Override
@@ -312,21 +317,11 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
   }
 
   @Override
-  public void postSnapshot(
-      ObserverContext<MasterCoprocessorEnvironment> context,
-      SnapshotDescription snapshot,
-      TableDescriptor table) {
-    UnlinkableSnapshot.observeProcedure(master, snapshot);
-  }
-
-  @Override
   public void preRestoreSnapshot(
       ObserverContext<MasterCoprocessorEnvironment> context,
       SnapshotDescription snapshot,
-      TableDescriptor descriptor)
-      throws IOException {
+      TableDescriptor descriptor) {
     TableName table = descriptor.getTableName();
-    ReplacementGuard.checkDefinition(master, table);
     String cause = "snapshot " + snapshot.getName() + " was restored";
     runHook(
         table,
@@ -473,7 +468,6 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
     return namespace.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR);
   }
 
-  @Override
   synchronized MasterJournal getJournal() {
     if (journal == null) {
       try {

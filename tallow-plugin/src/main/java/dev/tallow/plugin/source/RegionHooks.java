@@ -191,8 +191,6 @@ final class RegionHooks extends VersionLimitObserver {
       MiniBatchOperationInProgress<Mutation> batch)
       throws DoNotRetryIOException, RegionTooBusyException {
     checkFence();
-    Hook.runGuarded(
-        () -> RegionFence.checkBatch(batch, region), DoNotRetryIOException.class, cause -> {});
     fileChanges.completeRecovery();
     if (isEnabled()) {
       Hook.runGuarded(() -> lockBatch(batch), RegionTooBusyException.class, this::recordLoss);
@@ -329,10 +327,7 @@ final class RegionHooks extends VersionLimitObserver {
       ScanType type,
       ScanOptions options,
       CompactionLifeCycleTracker tracker,
-      CompactionRequest request)
-      throws NotServingRegionException {
-    Hook.runGuarded(
-        () -> fileChanges.waitForLoads(request), NotServingRegionException.class, cause -> {});
+      CompactionRequest request) {
     liftLimits(store, type, options);
     Hook.runGuarded(
         () -> {

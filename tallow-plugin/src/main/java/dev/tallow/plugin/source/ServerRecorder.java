@@ -107,15 +107,6 @@ final class ServerRecorder {
   }
 
   /**
-   * Whether {@code region} may log another write before its next opening. After a failed roll,
-   * HBase closes its WALs some seconds before it aborts.
-   */
-  boolean isWritable(HRegion region) {
-    WalTracker tracker = trackedWals.get(region.getWAL());
-    return !services.isAborted() && (tracker == null || !tracker.isClosed());
-  }
-
-  /**
    * Records a region that has recovered its edits and has not yet written its open marker. Returns
    * the changes that its earlier openings left pending, if there are any.
    */
@@ -126,7 +117,8 @@ final class ServerRecorder {
     try {
       start = trackWal(region.getWAL()).getSyncedOffset();
     } catch (WalTracker.ClosedWalException e) {
-      if (services.isStopped() || !isWritable(region)) {
+      WalTracker tracker = trackedWals.get(region.getWAL());
+      if (services.isStopped() || services.isAborted() || (tracker != null && tracker.isClosed())) {
         // The region can log nothing, so it can acknowledge nothing.
         return Optional.empty();
       }

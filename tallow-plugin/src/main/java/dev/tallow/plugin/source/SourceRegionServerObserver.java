@@ -2,7 +2,6 @@ package dev.tallow.plugin.source;
 
 import com.google.protobuf.Service;
 import dev.tallow.plugin.PluginLinkage;
-import dev.tallow.plugin.WalSplitMode;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
@@ -31,7 +30,6 @@ public final class SourceRegionServerObserver
           RegionServerServices server =
               ((HasRegionServerServices) environment).getRegionServerServices();
           services = server;
-          WalSplitMode.disableSplitToHFiles(server.getConfiguration());
           if (PluginLinkage.findSourceFault().isEmpty() && startsWithRegionObserver(server)) {
             new ProcessMarkers(server.getConfiguration()).addStart(server.getServerName());
           }

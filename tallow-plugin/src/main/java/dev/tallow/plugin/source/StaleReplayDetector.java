@@ -20,7 +20,7 @@ import org.apache.hadoop.hbase.wal.WALSplitUtil;
  * the greatest sequence id of a store's files, which a drop of the family, a snapshot restore or a
  * truncation of the region lowers.
  */
-public final class StaleReplayDetector {
+final class StaleReplayDetector {
   private final Map<byte[], Long> storedSequenceIds = new TreeMap<>(Bytes.BYTES_COMPARATOR);
 
   /** Every edit up to this one was flushed before the region last opened or closed. */
@@ -30,7 +30,7 @@ public final class StaleReplayDetector {
   private final long minWriteTime;
 
   /** {@code region} must have opened its stores, and replayed nothing. */
-  public StaleReplayDetector(HRegion region) throws IOException {
+  StaleReplayDetector(HRegion region) throws IOException {
     for (HStore store : region.getStores()) {
       storedSequenceIds.put(
           store.getColumnFamilyDescriptor().getName(), store.getMaxSequenceId().orElse(0));
@@ -44,16 +44,13 @@ public final class StaleReplayDetector {
             () -> CommonFSUtils.getWALFileSystem(configuration));
     Path regionInfoFile =
         new Path(region.getRegionFileSystem().getRegionDir(), HRegionFileSystem.REGION_INFO_FILE);
-    this.minWriteTime = region.getFilesystem().getFileStatus(regionInfoFile).getModificationTime();
-  }
-
-  /** Whether a store file has held the edit, so that no crash can make its replay necessary. */
-  public boolean wasFlushed(WALKey key) {
-    return key.getSequenceId() <= flushedSequenceId;
+    this.minWriteTime =
+        region.getFilesystem().getFileStatus(regionInfoFile).getModificationTime()
+            - configuration.getLong("hbase.master.maxclockskew", 30_000);
   }
 
   boolean isStale(WALKey key, WALEdit edit) {
-    if (!wasFlushed(key) && key.getWriteTime() >= minWriteTime) {
+    if (key.getSequenceId() > flushedSequenceId && key.getWriteTime() >= minWriteTime) {
       return false;
     }
     for (Cell cell : edit.getCells()) {

@@ -237,17 +237,16 @@ final class CatalogUpdate {
     long reach = findReach(stored);
     if (reach >= stored.cut()) {
       boolean isRebaseline =
-          needsBaseline()
+          Chains.findCurrentChain(state)
+                  .filter(chain -> chain.restores(state.logEnd(), table -> true))
+                  .filter(chain -> !NetSegments.hasLoss(chain))
+                  .isEmpty()
               && state.backups().stream()
                   .anyMatch(backup -> backup.state() == Backup.State.COMPLETE);
-      boolean wasRestorable =
-          Chains.listChains(state).stream()
-              .anyMatch(chain -> chain.restores(stored.cut(), table -> true));
       Optional<Chains.Chain> previousChain = Chains.findLiveChain(state);
       put(full.withState(Backup.State.COMPLETE, now));
       previousChain.ifPresent(chain -> NetSegments.reportBlockingLosses(this, chain.netSegments()));
-      // A long full whose cut precedes the loss repairs nothing.
-      if (isRebaseline && !(wasRestorable && needsBaseline())) {
+      if (isRebaseline) {
         addEvent(
             Event.Type.REBASELINE_COMPLETE,
             "full %s makes cuts from %s restorable"
@@ -259,13 +258,6 @@ final class CatalogUpdate {
           Backup.State.FAILED,
           "its log breaks at " + Instant.ofEpochMilli(reach) + ", before its cut");
     }
-  }
-
-  private boolean needsBaseline() {
-    return Chains.findCurrentChain(state)
-        .filter(chain -> chain.restores(state.logEnd(), table -> true))
-        .filter(chain -> !NetSegments.hasLoss(chain))
-        .isEmpty();
   }
 
   /** Whether a running table full can still make its cut restorable. */

@@ -24,7 +24,6 @@ public final class Repository implements Catalog {
   private final CachedValue<List<TenantId>> tenants;
   private final IdleRanges idleRanges;
   private final HoldRecords holdRecords;
-  private final FullRecords fullRecords = new FullRecords();
   private final CompletedSteps completedSteps;
   private final Set<TenantId> erasedTenants = ConcurrentHashMap.newKeySet();
   private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
@@ -42,10 +41,6 @@ public final class Repository implements Catalog {
             clock, storage.notifications(), RepositoryLayout.TENANTS, this::readTenants);
     this.idleRanges = new IdleRanges(storage, erasedTenants, clock);
     this.completedSteps = new CompletedSteps(storage, erasedTenants, clock);
-  }
-
-  public FullRecords getFullRecords() {
-    return fullRecords;
   }
 
   public HoldRecords getHoldRecords() {
@@ -143,7 +138,7 @@ public final class Repository implements Catalog {
     return listErasedTenants().contains(tenant);
   }
 
-  public Set<TenantId> listErasedTenants() throws IOException {
+  Set<TenantId> listErasedTenants() throws IOException {
     tenants.get();
     return erasedTenants;
   }
@@ -169,9 +164,7 @@ public final class Repository implements Catalog {
   public TenantRepository open(TenantId tenant) {
     return openTenants.computeIfAbsent(
         tenant,
-        id ->
-            new TenantRepository(
-                id, storage, idleRanges, completedSteps, holdRecords, fullRecords, clock));
+        id -> new TenantRepository(id, storage, idleRanges, completedSteps, holdRecords, clock));
   }
 
   @Override

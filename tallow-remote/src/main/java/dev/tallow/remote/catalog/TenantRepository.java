@@ -40,7 +40,6 @@ public final class TenantRepository implements TenantCatalog {
   private final Storage storage;
   private final IdleRanges idleRanges;
   private final HoldRecords holdRecords;
-  private final FullRecords fullRecords;
   private final InstantSource clock;
   private final FactAdvancedLog<TenantId, CatalogState, CatalogChange> log;
   private final ReferenceChecker references;
@@ -51,13 +50,11 @@ public final class TenantRepository implements TenantCatalog {
       IdleRanges idleRanges,
       CompletedSteps steps,
       HoldRecords holdRecords,
-      FullRecords fullRecords,
       InstantSource clock) {
     this.tenant = tenant;
     this.storage = storage;
     this.idleRanges = idleRanges;
     this.holdRecords = holdRecords;
-    this.fullRecords = fullRecords;
     this.clock = clock;
     this.references = new ReferenceChecker(storage.objects(), getDirectory());
     this.log =
@@ -291,10 +288,7 @@ public final class TenantRepository implements TenantCatalog {
   public void storeFull(String backupId, Backup.Stored stored, long storedBytes, long linkBytes)
       throws IOException {
     FullObjectChecker.requireObjects(this, backupId, stored);
-    fullRecords.requireFirstCut(this, backupId, stored.cut(), clock.millis());
-    CatalogState state =
-        commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
-    fullRecords.recordFull(tenant, Chains.requireBackup(tenant, state, backupId), stored.cut());
+    commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
   }
 
   void storeFull(
@@ -409,9 +403,7 @@ public final class TenantRepository implements TenantCatalog {
           long generation = previous == null ? garbage.generation() : previous.generation();
           update.add(
               new CatalogChange.SetPin(
-                  pinId,
-                  new Garbage.Pin(
-                      generation, update.getTime() + lease.toMillis(), lease.toMillis())));
+                  pinId, new Garbage.Pin(generation, update.getTime() + lease.toMillis())));
         });
   }
 

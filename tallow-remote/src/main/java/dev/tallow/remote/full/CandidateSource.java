@@ -18,8 +18,6 @@ import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
-import dev.tallow.common.store.TableLog;
-import dev.tallow.common.work.HeapBudget;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
@@ -61,9 +59,6 @@ final class CandidateSource implements Closeable {
    * An agent's chunk is at most twice the chunk size; a larger candidate is not worth repairing.
    */
   private static final int MAX_CANDIDATE_CHUNKS = 3;
-
-  /** Apart from {@link HeapBudget#RANGES}, whose holders may wait for HBase for minutes. */
-  private static final HeapBudget HEAP = new HeapBudget(Runtime.getRuntime().maxMemory() / 8);
 
   private final Storage storage;
   private final TenantCatalog catalog;
@@ -193,15 +188,13 @@ final class CandidateSource implements Closeable {
       Rows rows =
           image == null
               ? new Rows(storedCells)
-              : readRows(
-                  image,
-                  keys,
-                  () ->
-                      image.readAsOf(
-                          table.describeSnapshot(keys),
-                          complete ? CellCursor.of(storedCells) : chunks.read(keys),
-                          keys,
-                          getSpanKeys(table, range)));
+              : Rows.read(
+                  image.readAsOf(
+                      table.describeSnapshot(keys),
+                      complete ? CellCursor.of(storedCells) : chunks.read(keys),
+                      keys,
+                      getSpanKeys(table, range)),
+                  maxRawBytes);
       Candidate candidate =
           new Candidate(
               rows,
@@ -228,12 +221,10 @@ final class CandidateSource implements Closeable {
       TenantImage.TableImage image = findTable(getBasis(state, table), table).orElse(null);
       if (image != null) {
         KeyRange span = getSpanKeys(table, request.range());
-        try (var unused = reserveHeap(image, keys)) {
-          return new ChainScan(context, image, request, getMaxRawBytes())
-              .buildChunks(
-                  stored -> image.readAsOf(table.describeSnapshot(keys), stored, keys, span),
-                  createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST));
-        }
+        return new ChainScan(context, image, request, getMaxRawBytes())
+            .buildChunks(
+                stored -> image.readAsOf(table.describeSnapshot(keys), stored, keys, span),
+                createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST));
       }
     } catch (CorruptObjectException | FileNotFoundException e) {
       LOG.warn("full {} cannot confirm rows {}: {}", backupId, keys, e.toString());
@@ -279,32 +270,8 @@ final class CandidateSource implements Closeable {
     Optional<TenantImage.TableImage> image = findTable(getBasis(state, table), table);
     return image.isEmpty()
         ? new Rows(List.of())
-        : readRows(
-            image.get(),
-            keys,
-            () -> image.get().read(keys, getSpanKeys(table, range), table.cut()));
-  }
-
-  @FunctionalInterface
-  private interface CursorOpener {
-    CellCursor openCursor() throws IOException;
-  }
-
-  private Rows readRows(TenantImage.TableImage image, KeyRange keys, CursorOpener opener)
-      throws IOException {
-    try (var unused = reserveHeap(image, keys)) {
-      return Rows.read(opener.openCursor(), getMaxRawBytes());
-    }
-  }
-
-  /**
-   * Waits for the heap that merging a log with huge cells takes. Sessions bound all other merges.
-   */
-  private static HeapBudget.Reservation reserveHeap(TenantImage.TableImage image, KeyRange keys)
-      throws IOException {
-    long blockBytes = image.measureLargestLogBlock(keys);
-    return HEAP.reserveBytes(
-        blockBytes > TableLog.MAX_BLOCK_BYTES ? image.estimateCursorHeap(blockBytes) : 0);
+        : Rows.read(
+            image.get().read(keys, getSpanKeys(table, range), table.cut()), getMaxRawBytes());
   }
 
   /** Opens every cell that the chain's full and log have in {@code keys}. */

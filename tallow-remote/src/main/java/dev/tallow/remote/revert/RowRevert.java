@@ -9,10 +9,8 @@ import org.jspecify.annotations.Nullable;
  * The columns of one row that differ from their content before the reverted range.
  *
  * @param tombstones one for each deleted version; without any, one that only carries the tag
- * @param isPartial whether more columns remain, which would make the write too large
  */
-public record RowRevert(
-    byte[] row, List<ColumnRevert> columns, List<Cell> tombstones, boolean isPartial) {
+public record RowRevert(byte[] row, List<ColumnRevert> columns, List<Cell> tombstones) {
   /** The key of a tombstone that masks no version. */
   public record Marker(ColumnRevert column, long timestamp) {}
 
@@ -32,11 +30,7 @@ public record RowRevert(
     if (tombstones.isEmpty() && marker != null) {
       tombstones.add(tag.createTombstone(row, marker.column(), marker.timestamp()));
     }
-    return new RowRevert(row, columns, tombstones, false);
-  }
-
-  RowRevert asPartial() {
-    return new RowRevert(row, columns, tombstones, true);
+    return new RowRevert(row, columns, tombstones);
   }
 
   boolean hasWrites() {

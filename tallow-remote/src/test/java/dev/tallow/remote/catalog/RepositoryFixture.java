@@ -44,11 +44,7 @@ final class RepositoryFixture {
 
   RepositoryFixture(Path directory) throws IOException {
 
-    this(new FileObjectStore(directory));
-  }
-
-  RepositoryFixture(ObjectStore objects) throws IOException {
-    storage = Storages.open(objects);
+    storage = Storages.open(new FileObjectStore(directory));
     repository = new Repository(storage, clock);
     catalog = repository.open(TENANT);
   }

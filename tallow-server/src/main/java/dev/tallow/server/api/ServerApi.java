@@ -6,7 +6,6 @@ import dev.tallow.hbase.SourceRevocations;
 import dev.tallow.operations.access.TokenStore;
 import dev.tallow.operations.monitor.AlertSource;
 import dev.tallow.operations.status.RemoteReporter;
-import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.remote.standby.Predecessors;
@@ -17,7 +16,6 @@ import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.api.SiteApi;
 import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.server.ServerContext;
-import dev.tallow.server.recovery.PauseDetector;
 import dev.tallow.server.restore.RestoreService;
 import java.io.IOException;
 import java.time.Duration;
@@ -37,7 +35,6 @@ public final class ServerApi {
       ServerContext context,
       Repository repository,
       RestoreService restores,
-      OverflowPromotions promotions,
       SealRequests seals,
       List<Route> recoveryRoutes)
       throws IOException {
@@ -66,9 +63,7 @@ public final class ServerApi {
                 repository,
                 context.clock(),
                 context.site(),
-                promotions,
-                new Predecessors(repository, context.storage()),
-                PauseDetector.startDetector(context.tasks()))
+                new Predecessors(repository, context.storage()))
             .listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     routes.addAll(DashboardRoutes.listRoutes());

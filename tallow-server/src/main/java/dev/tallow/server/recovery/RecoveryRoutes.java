@@ -87,11 +87,7 @@ record RecoveryRoutes(
           holdExecutor.submit(
               () -> HttpSiteReader.ofSource(context.settings().get()).readReport(branch.name())));
     }
-    new Branches(repository)
-        .requestFailback(
-            branch,
-            request.isSet("dry_run"),
-            () -> pauses.requireRecent(request.getReceivedNanos()));
+    new Branches(repository).requestFailback(branch, request.isSet("dry_run"));
     return describeFailback(branch);
   }
 
@@ -102,7 +98,7 @@ record RecoveryRoutes(
         failover.phase().toString(),
         failover.phase() == Failover.Phase.COMPLETE,
         branch.toString(),
-        Branches.getSourceId(failover).toString(),
+        failover.origin().toString(),
         Instant.ofEpochMilli(failover.syncPoint()),
         failover.error());
   }

@@ -35,7 +35,6 @@ public final class ShardCapture {
   private final Ownership ownership;
   private final InstantSource clock;
   private final ServerCalls calls;
-  private final SlowReads slowReads;
   private final Executor executor;
   private final PassReader.Window window = new PassReader.Window();
   private final PendingSamples pendingSamples = new PendingSamples();
@@ -71,7 +70,6 @@ public final class ShardCapture {
     this.ownership = ownership;
     this.clock = clock;
     this.calls = new ServerCalls(executor, stalls);
-    this.slowReads = new SlowReads(source, clock);
     this.executor = executor;
   }
 
@@ -116,7 +114,7 @@ public final class ShardCapture {
     try (BatchBuilder batches =
         new BatchBuilder(base, shard, ownership, budget, usedBytes, executor)) {
       pass = new CapturePass(base, source, calls, batches, sampleTime, minLossEndTime);
-      pass.read(servers, clock, budget, usedBytes, window, slowReads);
+      pass.read(servers, clock, budget, usedBytes, window);
       if (shards.getView().needsLookahead(budget)) {
         pass.scanBacklog(clock);
       }

@@ -19,7 +19,6 @@ import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.PartStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,13 +49,8 @@ final class SegmentBuilder {
     }
   }
 
-  SegmentBuilder(
-      Storage storage,
-      Shards shards,
-      WalSource source,
-      SealExecutors executors,
-      InstantSource clock) {
-    this(storage, shards, source, executors, new SliceReader(storage.objects(), clock));
+  SegmentBuilder(Storage storage, Shards shards, WalSource source, SealExecutors executors) {
+    this(storage, shards, source, executors, new SliceReader(storage.objects()));
   }
 
   private SegmentBuilder(

@@ -150,13 +150,13 @@ class BacklogWorkTest {
     run.source.setHeldTenants(Set.of("tenant0"));
     run.runStep();
     run.source.setHeldTenants(Set.of());
-    long heldPass =
+    long heldTime =
         run.shards.listShards().stream()
-            .mapToLong(shard -> run.shards.getView().getState(shard).getProgress("tenant0").pass())
+            .mapToLong(shard -> run.shards.getView().getState(shard).getProgress("tenant0").time())
             .max()
             .orElseThrow();
 
-    run.trailUntil(() -> run.shards.getView().getProgress("tenant0").pass() > heldPass);
+    run.trailUntil(() -> run.getCapturedTime("tenant0") > heldTime);
 
     assertThat(run.getCapturedTime("tenant0")).isGreaterThan(heldSampleTime);
   }

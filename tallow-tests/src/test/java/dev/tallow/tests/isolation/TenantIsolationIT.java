@@ -364,9 +364,6 @@ class TenantIsolationIT {
     RandomTable.loadFiles(source, name, List.of(NAME));
 
     requireExactCopies("observed", List.of(name));
-
-    FIXTURE.runJson("backup", "start", "observed", "--full", "--resend", "--wait");
-    requireExactCopies("observed", List.of(name));
   }
 
   @Test

@@ -19,8 +19,7 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * P1: a restore job publishes exactly its cut, and completes unless its repository was replaced
- * after its start.
+ * P1: a restore job publishes exactly its cut, and completes unless its repository was replaced.
  */
 final class ExactRestoreJobs extends Invariant {
   private final Map<String, NavigableSet<Cell>> stagedCellsByJob = new HashMap<>();
@@ -45,8 +44,7 @@ final class ExactRestoreJobs extends Invariant {
         require(
             job.state() == RestoreStatus.State.COMPLETE
                 || (job.state() == RestoreStatus.State.FAILED
-                    && simulation.repositorySwap.isDoneSince(
-                        job.started() - scheduler.scenario.skewMillis())),
+                    && simulation.repositorySwap.isDone()),
             "%s has not completed",
             job);
       }

@@ -83,13 +83,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
                     copy.promoted,
                     copy.listTables(),
                     copy.mark,
-                    copy.target,
-                    0));
-  }
-
-  @Override
-  public void unfreezeCopy(TenantId tenant, long epoch) {
-    throw new UnsupportedOperationException("the simulation freezes no copy");
+                    copy.target));
   }
 
   /** A simulated fence has no cache. */
@@ -375,7 +369,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     }
 
     @Override
-    public void promote(NamespaceSettings settings, long maxStaleTimestamp) throws IOException {
+    public void promote(NamespaceSettings settings) throws IOException {
       apply(() -> copy.promoted = true);
     }
 

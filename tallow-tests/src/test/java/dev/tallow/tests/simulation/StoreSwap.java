@@ -17,7 +17,7 @@ final class StoreSwap {
   private final MemoryObjectStore copy = new MemoryObjectStore();
   private final MemoryObjectStore replaced = new MemoryObjectStore();
   private long copyTime;
-  private long swapTime;
+  private boolean done;
 
   StoreSwap(Scheduler scheduler, String name, MemoryObjectStore store) {
     this.scheduler = scheduler;
@@ -31,12 +31,7 @@ final class StoreSwap {
   }
 
   boolean isDone() {
-    return swapTime > 0;
-  }
-
-  /** Whether the swap is done, and did not precede {@code time}. */
-  boolean isDoneSince(long time) {
-    return swapTime >= time;
+    return done;
   }
 
   /**
@@ -87,8 +82,8 @@ final class StoreSwap {
 
   /** Puts the copy back unless that is done. Without a copy, the store becomes empty. */
   void swapStore(LongConsumer listener) {
-    if (!isDone()) {
-      swapTime = scheduler.getTime();
+    if (!done) {
+      done = true;
       replaced.copyFrom(store);
       store.copyFrom(copy);
       scheduler.count((copyTime > 0 ? "old " : "empty ") + name);
