@@ -155,5 +155,6 @@ the [manual](../README.md#documentation) describes the present.
 - [Irreversible steps and their evidence](irreversible-steps.md)
 - [Tests of release 0.3.0 and of its fixes](audit-release-0.3.0.md)
 - [Tests of the code after release 0.3.0](audit-unreleased.md)
+- [Withdrawn fixes](withdrawn-fixes.md)
 - Suspicions about [cells](suspicions-cells.md) and about [servers](suspicions-server.md)
 - [Review of structure and vocabulary](style-review.md)
