@@ -14,7 +14,7 @@ Independent testers (models) ran these on 12e364af, on one machine at a load of 
 | Clients | S3 paging, faults and outages; a failing webhook receiver; tokens; key rotation; 16 sets of table attributes; the dashboard in Chromium | | Five finds |
 
 A fourth tester tried the later fixes of holds, tenant ids, source rollbacks, late reopenings, dropped tenants, master keys and reverts on 8ee3b73c, mostly once each.
-They held, apart from three finds, none of them a wrong restore. A reviewer (a model) read every changed check up to b8d0e746, and named six that were weaker. Five are restored; `RevertModelIT` keeps [one exemption](suspicions-revert.md).
+They held, apart from three finds, none of them a wrong restore. A reviewer (a model) read every changed check up to b8d0e746, and named six that were weaker. All six are restored.
 A second reviewer read the later changes. Its one remaining objection: that test's concurrent writer now makes 400 writes, and nothing asserts that they overlap the job.
 It also noted that `PluginLinkage` does not check the private fields that the plugin reaches by reflection.
 
@@ -34,15 +34,7 @@ Not checked: storage swaps, damage, clocks, kills of a NameNode, of ZooKeeper or
 
 ## Leads, each seen once or only read
 
-- With a cap of 100 MB and a burst of writes during table creations, capture waited 60 s for the master's journal, and three tenants got `cap_breach`. A DDL hold may be unable to end while a full shard admits no journal read.
-- A server with a heap of 2 GiB ran out of memory with cells of 9 MB, during a standby step, a full and two restores. Restores and fulls reserve nothing from `HeapBudget`.
 - After a split, a snapshot, a clone and a truncation, a tenant's snapshot lacked a store file, and Tallow's snapshots of the clone kept failing. Stock HBase may be the cause.
 - A MOB reference without its file, which the source cannot read either, restarts a table full without end.
-- A long full that ended inside a table's gap reported `rebaseline_complete`.
-- The S3 SDK does not retry a truncated listing, so the API call gets status 503.
-- The standby's plugin does not hide snapshots from a promoted copy's space quota.
-- `StandbyApplier.isPromotedThrough` needs a net segment without operations, so a master's start during an outage should make a promotion reload the standby.
-- A bulk load into a table with its own master key, and a drop before an agent reads it, may stall the tenant.
-- `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` measured 8,026,467 bytes against its limit of 8,000,000 once, at a load over 100. The count includes bytes that were in flight when the link slowed.
-- `SimulationTest.aSeedRepeatsItsRun` failed once with seed 59, in a copy with injected master starts, at a load near 300.
+- A gap that ends after the tenant's log is final can free a region's opening too early, and so reorder a row's writes under clock skew. Read only: a lost tenant id while the shards are under pressure, and two gaps of 1 ms during one stall.
 - Sync points went back by up to 1.8 s. A drill before the baseline leaves a `drill_failed` problem.

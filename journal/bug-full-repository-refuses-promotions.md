@@ -1,9 +1,8 @@
-# A full repository refuses promotions (open)
+# A full repository refused promotions
 
 - **Found by:** an independent tester (a model).
-- **Symptom:** With the repository's space quota exhausted, a promotion gets 503.
-- **Cause:** A promotion commits an epoch, its progress and a new catalog and key to the repository. Those commits fence paused servers.
-- **Fix:** None. Two designs were examined, and neither was built. A reserve that a server deletes does not help when the quota is below the stored size. Commits in a second store, as for [restores](bug-full-repository-refuses-restores.md), would split a catalog's single commit point, and a copy of the repository would lack them.
-- **Cost:** None.
-- **Test:** `RestoreFaultTest.fullRepositoryAcceptsAPromotion` is expected to fail.
-- **The tester's script:** logs the refusal.
+- **Symptom:** With the repository's space quota exhausted, a promotion got 503.
+- **Cause:** A promotion commits its request, an epoch and its progress to the repository.
+- **Fix:** If that fails for lack of space, the standby's state continues in a commit log under the remote HBase's root directory, as [restores](bug-full-repository-refuses-restores.md) do. The log is named after the state that it continues, so any progress in the repository ends it. Its result is committed once there is space. A repeated request also moves a promotion that is already running.
+- **Cost:** One listing every 15 s for each server. Such a promotion runs its jobs on one thread. Until there is space, the copy gets no backup, its source is not fenced, and the status does not show the promotion; the command warns of that.
+- **Test:** `StandbyProtectionTest.fullRepositoryAcceptsAPromotionThatAnotherServerCompletes`, which replaces an expected failure.

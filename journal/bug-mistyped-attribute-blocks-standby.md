@@ -13,8 +13,7 @@ rejects: the checksum's algorithm and size, the HFile version and the index limi
 
 **Cost.** `numeric-keys.properties` must follow new HBase releases.
 
-**Not covered.** A key outside that list, or another number that parses but is out of range, can still keep a copy's
-region from opening.
+Ranges, names and classes got [a later fix](bug-invalid-attribute-blocks-copies.md).
 
 **Test.** `TenantIsolationIT.missingDictionariesAndMistypedConfigurationValuesAreSuspended`.
 

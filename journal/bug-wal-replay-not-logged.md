@@ -6,6 +6,6 @@ Found by an independent tester (a model). After a family was dropped and added a
 
 **Fix.** The table is invalidated when HBase is about to apply an edit that was flushed before the region last opened or closed, or that is older than the region's directory. The plugin does not suppress the edit, because the same replay recovers a store file that was lost.
 
-**Cost.** A table full after such a replay. Not detected: replay with `hbase.wal.split.to.hfile`, and edits from the last 30 s before a region was truncated or cloned under its former name, unless older edits are replayed with them.
+**Cost.** A table full after such a replay. Not detected: edits from the last 30 s before a region was truncated or cloned under its former name, unless older edits are replayed with them.
 
 **Test.** `UnloggedChangeIT.replayOfADroppedFamilyIsALossOfItsTable`. The original reproduction passes on a cluster.

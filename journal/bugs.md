@@ -4,13 +4,18 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 
 ## Open
 
-- [A full repository refuses promotions](bug-full-repository-refuses-promotions.md)
-- [A copy that is promoted with --keep-copy keeps purged tombstones](bug-keep-copy-keeps-purged-tombstones.md)
-- [A table name with a digit outside ASCII fails its tenant's fulls](bug-non-ascii-digit-fails-fulls.md)
-- [An older repository loses a namespace's drop](bug-older-repository-loses-drop.md)
-- [A restore lacks the splits after the newest full](bug-restore-ignores-splits.md)
-- [Reverts of two adjacent ranges leave a repeated delete](bug-revert-of-earlier-range-misses-repeated-change.md)
-- [Each version delete can scan a whole row under the region's lock](bug-version-delete-scans-wide-row.md)
+- [Continuous DDL keeps a promoted tenant without a backup](bug-continuous-ddl-blocks-promoted-fulls.md)
+- [A drop during an exclusion ends a pause](bug-excluded-drop-ends-pause.md)
+- [A full repository stalls a running restore](bug-full-repository-stalls-running-restore.md)
+- [A master without HDFS and ZooKeeper can lose DDL without a gap](bug-isolated-master-loses-ddl.md)
+- [A failback after --keep-copy returns purged tombstones to the source](bug-keep-copy-failback-restores-purged-tombstones.md)
+- [A RegionServer that dies in a NameNode outage can hide a gap](bug-namenode-outage-loses-loss-record.md)
+- [A new namespace ends the pause of its predecessor](bug-new-namespace-ends-pause.md)
+- [A standby's column briefly lacks a version under `NEW_VERSION_BEHAVIOR`](bug-nvb-standby-briefly-lacks-version.md)
+- [A restore shows a version that a flush had dropped below an expiring one](bug-restore-uncovers-dropped-version.md)
+- [A rollback during trimming can leave a commit log corrupt](bug-rollback-corrupts-commit-log.md)
+- [With `hbase.wal.split.to.hfile`, a crash can change a standby](bug-split-to-hfile-changes-standby.md)
+- [Unsealed schema changes count against no cap](bug-unsealed-ddl-exceeds-cap.md)
 
 ## Fixed
 
@@ -18,6 +23,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [An agent without a link kept its tenants](bug-agent-without-link-keeps-tenants.md)
 - [An alter during a compaction made the chain lose an unmasked put](bug-alter-during-compaction-loses-put.md)
 - [Copies stayed wrong after an alter that did not reopen regions](bug-alter-without-reopen-corrupts-copies.md)
+- [An erasure failed while the applier dropped the same standby](bug-applier-fences-erasure.md)
 - [The audit log omitted a padded request's parameters](bug-audit-omits-padded-request.md)
 - [A family name that is not UTF-8 aborted remote RegionServers](bug-binary-family-aborts-remote-replay.md)
 - [Copies lacked cells of a family whose name is not UTF-8](bug-binary-family-name-loses-cells.md)
@@ -29,7 +35,10 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A bulk-loaded cell without a valid type was deleted only in the copies](bug-bulk-load-untyped-cells.md)
 - [One expired cell TTL withdrew a chain](bug-cell-ttl-suspects-chain.md)
 - [A smaller `full.chunk-size` on the servers withdrew every chain](bug-chunk-size-false-mismatch.md)
+- [An erased tenant's standby namespace came back](bug-claim-recreates-erased-namespace.md)
 - [A clock that was briefly ahead hid later alerts and stopped the report's history](bug-clock-step-hides-alerts-and-history.md)
+- [A WAL that closed during a major compaction invalidated the table](bug-closed-wal-invalidates-compacted-table.md)
+- [An uncovered version replaced a cell of a load into a closing region](bug-closing-region-load-loses-key.md)
 - [A region that closed just after a major compaction got a false gap](bug-closing-region-repeats-purge-gap.md)
 - [A full stayed complete after the collector deleted its shared pack](bug-collector-deletes-from-older-copy.md)
 - [A compaction that failed after its marker purged tombstones only in the copies](bug-compaction-fails-after-purge-marker.md)
@@ -51,48 +60,72 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Under the C locale, a directory repository omitted a tenant and stalled an idle one](bug-directory-repository-depends-on-locale.md)
 - [A full of a disabled table read a compacted file](bug-disabled-full-reads-compacted-file.md)
 - [A namespace drop deleted a held standby](bug-drop-deletes-held-standby.md)
+- [A drop or an exclusion ended a pause](bug-drop-ends-pause.md)
+- [A dropped, held tenant's standby could not be promoted](bug-dropped-held-standby-cannot-be-promoted.md)
 - [The cuts before a namespace's drop ignored DDL that capture had not read](bug-dropped-namespace-cuts-ignore-ddl.md)
 - [A dropped promoted namespace could not be retired](bug-dropped-promoted-namespace-stuck.md)
 - [`backup drops` omitted dropped families](bug-drops-omit-families.md)
 - [A commit into an emptied repository stalled its tenant](bug-emptied-repository-stalls-tenant.md)
+- [A cell with tags made an encrypted WAL unreadable](bug-encrypted-wal-with-tags.md)
 - [An erasure left the tenant's key](bug-erase-leaves-data-key.md)
 - [A tenant that failed back to a rebuilt source could not be erased](bug-erase-refused-after-rebuilt-source.md)
 - [The repeated drop of an erased tenant left its successor without a gap](bug-erased-id-hides-repeated-drop.md)
 - [A command for a recreated namespace discarded its predecessor's last writes](bug-eviction-discards-predecessors-log.md)
 - [An expiry failed a running drill](bug-expiry-fails-running-drill.md)
+- [A failback dropped source changes that no backup had](bug-failback-drops-unrecorded-source-changes.md)
+- [A failback undid merges and exceeded the region quota](bug-failback-exceeds-region-quota.md)
 - [A failback brought back removed quotas](bug-failback-keeps-removed-quota.md)
+- [A failback reset a table's store file tracker](bug-failback-resets-store-file-tracker.md)
 - [An agent restart after the seal stalled a failback](bug-failback-restart-after-seal.md)
 - [A release that timed out ended a later hold](bug-failed-release-ends-later-hold.md)
 - [A failed request for a restore left a pin of two days](bug-failed-submission-keeps-pin.md)
 - [Three failover steps lacked a check](bug-failover-steps-without-evidence.md)
 - [Raising the limits of a family named `c++` stalled every tenant](bug-family-name-plus-stalls-all.md)
 - [A flush during a compaction dropped a put that copies then unmasked](bug-flush-drops-masked-version.md)
+- [A full completed twice under one id](bug-full-completes-twice.md)
 - [A full just before a compaction's commit kept its purged tombstones](bug-full-keeps-purged-tombstones.md)
 - [A full of a split region chose another value among equal loaded keys](bug-full-misorders-split-loads.md)
 - [A full restored a loaded put that a compaction had dropped](bug-full-replays-purged-load.md)
+- [A full repository refused promotions](bug-full-repository-refuses-promotions.md)
 - [A full repository refused restores](bug-full-repository-refuses-restores.md)
 - [A full's snapshot counted against the tenant's space quota](bug-full-snapshot-exceeds-space-quota.md)
 - [Copies differed from the source around tombstones](bug-fuzzer-masked-cells-differ.md)
+- [`healthy` allowed a sync point of twice the lag limit](bug-healthy-at-twice-the-lag-limit.md)
+- [DDL or a bulk load during a backlog gave its tenant a `cap_breach`](bug-hold-during-backlog-breaches-cap.md)
 - [A promotion ended a hold](bug-hold-ignored-after-promotion.md)
 - [A hold did not stop a running failback](bug-hold-ignored-by-running-failback.md)
 - [An imported retired key became the newest](bug-imported-retired-key-becomes-newest.md)
 - [An increment of a reverted cell corrupted the source's table](bug-increment-after-revert-corrupts-hfile.md)
 - [`backup start --incremental --wait` confirmed a full that was already running](bug-incremental-wait-returns-running-full.md)
 - [An interrupted promotion left coprocessors active for the applier](bug-interrupted-promotion-never-ends.md)
+- [A table attribute with an invalid value kept a copy's region from opening](bug-invalid-attribute-blocks-copies.md)
 - [One mistyped family attribute stalled every tenant](bug-invalid-family-attribute-stalls-all.md)
 - [One tenant's 1,001st table invalidation gave its RegionServer's tenants a gap](bug-invalidations-give-other-tenants-a-gap.md)
 - [`promote --keep-copy` applied the log that a hold kept out](bug-keep-copy-applies-held-log.md)
+- [A copy that was promoted with --keep-copy kept purged tombstones](bug-keep-copy-keeps-purged-tombstones.md)
 - [Tombstones that the source had dropped withdrew a chain](bug-kept-deletes-false-mismatch.md)
+- [A dry run with `--keep-copy` predicted a sync point beyond an unproven net segment](bug-kept-sync-point-ignores-net-segment.md)
 - [A key rotation during a read failed an intact full](bug-key-rotation-fails-intact-backup.md)
 - [Large batches of small cells exhausted the agent's heap](bug-large-batches-exhaust-agent-heap.md)
+- [A cell with over 32,767 bytes of tags gave other tenants a gap](bug-large-cell-acl-gives-other-tenants-a-gap.md)
+- [Four large promoted tenants blocked every other promoted tenant's backups](bug-large-promoted-fulls-block-others.md)
+- [A request that waited at a paused server promoted a tenant after its failback](bug-late-promotion-after-failback.md)
+- [A revert request that a pause delayed undid later writes](bug-late-revert-undoes-later-writes.md)
 - [A restore of one table's latest cut was refused during a backfill](bug-latest-table-ignores-proof.md)
+- [The plugin's linkage check omitted private fields](bug-linkage-omits-private-fields.md)
+- [A bulk load was compacted before its marker](bug-load-compacted-before-its-marker.md)
+- [A bulk load under a dropped table's own master key could never be read](bug-load-under-dropped-master-key.md)
 - [A family name of 111 to 127 bytes made complete backups unrestorable](bug-long-family-name-not-restorable.md)
+- [A full that repaired no gap reported `rebaseline_complete`](bug-long-full-reports-rebaseline.md)
 - [A namespace of more than 241 bytes got no backup](bug-long-namespace-has-no-backup.md)
 - [A restore to a long namespace made the remote master loop and fill HDFS](bug-long-namespace-loops-remote-master.md)
+- [A row key of 32,767 bytes stalled the standby](bug-long-row-key-stalls-standby.md)
 - [A lost backfill was reported as a shorter gap than it caused](bug-lost-backfill-gap-too-short.md)
+- [Lost backfill set no metric](bug-lost-backfill-sets-no-metric.md)
 - [One lost commit file discarded the hold after it](bug-lost-commit-discards-hold.md)
 - [The remedy for a lost promoted copy removed its TTLs](bug-lost-copy-runbook-removes-ttls.md)
 - [An older spool kept a dropped tenant id for ever](bug-lost-drop-stalls-recreated-namespace.md)
+- [The gap of a lost tenant id reordered the writes after it](bug-lost-id-gap-reorders-writes.md)
 - [One lost manifest stopped the repairs of all fulls](bug-lost-manifest-blocks-repairs.md)
 - [The loss of the newest commit ended a hold](bug-lost-newest-commit-ends-hold.md)
 - [The loss of a catalog's newest commit went unnoticed](bug-lost-newest-commit-unnoticed.md)
@@ -101,6 +134,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A tenant that created hundreds of tables under authorization stalled every tenant](bug-many-tables-with-grants-stall-all.md)
 - [A master that died while it took over gave every tenant a false gap](bug-master-dies-before-plugin-gaps-all.md)
 - [A master failover released WALs that were held within the cap](bug-master-failover-releases-held-wals.md)
+- [A master's start during an outage made a promotion reload the standby](bug-master-start-reloads-promoted-standby.md)
 - [DDL under a master without the plugin was lost without a gap](bug-master-without-plugin-loses-ddl.md)
 - [With in-memory compaction, two updates of a cell in one batch made copies differ from the source](bug-memstore-compaction-equal-keys.md)
 - [A missing mount looked like an emptied repository](bug-missing-mount-starts-empty-repository.md)
@@ -111,24 +145,34 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [`modifyNamespace` removed a promoted copy's fence](bug-modify-promoted-namespace.md)
 - [A restore by name did not find an earlier promotion's backup](bug-name-misses-earlier-promotions-backup.md)
 - [A closed NameNode connection failed an intact full](bug-namenode-disconnect-fails-intact-backup.md)
+- [A NameNode outage during an alter lost it without a gap](bug-namenode-outage-loses-ddl.md)
+- [A NameNode outage during a WAL roll lost a whole WAL without a gap](bug-namenode-outage-skips-wal.md)
 - [An adopted tenant had no standby after its failback](bug-no-standby-after-adopted-failback.md)
+- [A table name with a digit outside ASCII failed its tenant's fulls](bug-non-ascii-digit-fails-fulls.md)
 - [Lowering VERSIONS under NEW_VERSION_BEHAVIOR left extra rows in copies](bug-nvb-lowered-versions.md)
 - [Under NEW_VERSION_BEHAVIOR, one request was applied twice](bug-nvb-put-and-delete-in-one-request.md)
 - [Under NEW_VERSION_BEHAVIOR, two row deletes in one request hid rows in copies](bug-nvb-two-family-deletes.md)
+- [An older repository erased a copy that a failback had frozen](bug-older-repository-erases-frozen-copy.md)
+- [Staging namespaces stayed after an older copy replaced the repository](bug-older-repository-leaves-staging.md)
+- [An older repository lost a namespace's drop](bug-older-repository-loses-drop.md)
 - [An older repository copy repeated a finished failback](bug-older-repository-repeats-failback.md)
+- [An older repository repeated a promotion after its failback](bug-older-repository-repeats-promotion.md)
 - [An older repository undid holds, releases and revocations](bug-older-repository-reverts-controls.md)
 - [An older spool gave a recreated namespace a new id](bug-older-spool-changes-tenant-id.md)
 - [An older spool was reported as a loss of the repository](bug-older-spool-reports-repository-loss.md)
 - [An older spool made a revoked token valid](bug-older-spool-revives-revoked-token.md)
+- [An older spool stalled a namespace that was created again](bug-older-spool-stalls-recreated-namespace.md)
 - [A pin without a holder blocked an erasure](bug-orphaned-pin-blocks-erase.md)
 - [A failback of a paused tenant waited instead of being refused](bug-paused-failback-waits.md)
 - [A resumed master logged an old truncation again](bug-paused-master-stale-ddl.md)
 - [A paused RegionServer confirmed a cut that it had lost](bug-paused-regionserver-corrupts-promoted-full.md)
+- [A paused server started a second restore for one drill](bug-paused-server-repeats-drill-restore.md)
 - [The pinned cap did not count the files of a cloned table](bug-pinned-cap-ignores-cloned-table.md)
 - [A POST ignored its body](bug-post-body-ignored.md)
 - [An exception in a tenant's `postDelete` leaked the plugin's lock](bug-post-hook-lock-leak.md)
 - [A waiting promotion filled the day's audit directory](bug-promote-polling-fills-audit-directory.md)
 - [A promoted copy stayed read-only](bug-promoted-copy-stays-read-only.md)
+- [A promoted copy's snapshots counted against its space quota](bug-promoted-snapshot-exceeds-space-quota.md)
 - [With one promoted tenant, a wrong remote clock expired other tenants' backups](bug-promoted-tenant-lifts-clock-bound.md)
 - [A promotion dropped the recorded retention](bug-promotion-drops-recorded-retention.md)
 - [A promotion enabled a stale table that its owner had disabled](bug-promotion-enables-disabled-table.md)
@@ -144,6 +188,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A server that could read but not write the repository kept its tenants](bug-read-only-server-keeps-tenants.md)
 - [Setting `READONLY` during a full stopped the full and locked the table](bug-readonly-during-full-locks-table.md)
 - [A rebuilt source erased the standby of `default`](bug-rebuilt-source-erases-default-standby.md)
+- [WAL replay brought back recently written cells without a gap](bug-recent-wal-replay-not-logged.md)
 - [Recreating a namespace deleted its held standby](bug-recreated-namespace-erases-held-standby.md)
 - [A recreated tenant with an unfinished baseline was not adopted](bug-recreated-tenant-not-adopted.md)
 - [A tenant that was included late after a reinstall had no gap](bug-reinstall-late-inclusion-hides-gap.md)
@@ -154,16 +199,22 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A loss of capture that only the remote site recorded sent no alert](bug-remote-capture-loss-sends-no-alert.md)
 - [A removal after a drop hid the next namespace of that name](bug-remove-after-drop-hides-successor.md)
 - [Removing a `keep-*` key deleted the kept fulls](bug-removed-keep-key-expires.md)
+- [A repeated revert of a drop recreated a family that was dropped later](bug-repeated-revert-recreates-dropped-family.md)
 - [`report` understated the worst age after a target was lowered](bug-report-understates-age.md)
 - [An outage of the repository sent no alert](bug-repository-outage-sends-no-alert.md)
 - [A version delete just before a compaction's commit lost a put](bug-reset-before-purge-commit.md)
 - [A restore by name returned a rebuilt source's empty table](bug-restore-by-name-after-rebuilt-source.md)
 - [A restore completed although another table had its target name](bug-restore-complete-without-its-table.md)
 - [A failed restore dropped tables that it had published](bug-restore-drops-published-tables.md)
+- [A restore gave a table's owner the rights that had been revoked](bug-restore-grants-revoked-owner.md)
+- [Restores and fulls of large cells exhausted a server's heap](bug-restore-heap-large-cells.md)
+- [A restore lacked the splits after the newest full](bug-restore-ignores-splits.md)
 - [A restore published its tables and grants in a namespace that was taken while it ran](bug-restore-into-taken-namespace.md)
+- [A restore after a truncation had the earlier regions](bug-restore-keeps-truncated-regions.md)
 - [Restored tables with coprocessors kept an attribute of the restore](bug-restored-table-keeps-clone-marker.md)
 - [Other tenants' restores hid a tenant's jobs](bug-restores-of-others-hide-a-tenants-jobs.md)
 - [A resumed restore wrote into another tenant's namespace](bug-resume-skips-tenant-check.md)
+- [A resumed agent finished an abandoned failback on the live source](bug-resumed-agent-finishes-abandoned-failback.md)
 - [A fenced RegionServer that created its WAL directory again counted as live](bug-resumed-regionserver-counts-as-live.md)
 - [A resumed server promoted a live tenant's standby](bug-resumed-server-promotes-standby.md)
 - [`keys retire` ignored running servers after the repository was emptied](bug-retire-ignores-server-after-empty-repository.md)
@@ -174,11 +225,14 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A revert took an earlier revert's writes for a client's](bug-revert-counts-own-writes-as-conflicts.md)
 - [A revert deleted an old version that its range had only uncovered](bug-revert-deletes-uncovered-version.md)
 - [One wide row or hot column failed a revert (partly open)](bug-revert-fails-on-wide-row.md)
+- [A revert kept a put that changed only a cell's ACL](bug-revert-ignores-cell-acl-change.md)
 - [A revert kept a cell TTL that the range had set](bug-revert-ignores-ttl-change.md)
+- [An expired later put kept the range's value visible](bug-revert-keeps-value-below-expired-put.md)
 - [A revert lost a later put with an older timestamp](bug-revert-loses-backdated-later-put.md)
 - [A revert of a load at `Long.MAX_VALUE` deleted a later put](bug-revert-max-timestamp-deletes-later-put.md)
 - [A running revert brought back deleted rows](bug-revert-misses-compacted-delete.md)
 - [An old tombstone made a revert empty a column](bug-revert-nvb-old-tombstone.md)
+- [Reverts of two adjacent ranges left a repeated delete](bug-revert-of-earlier-range-misses-repeated-change.md)
 - [A running revert refilled a truncated table](bug-revert-refills-truncated-table.md)
 - [A revert made a writable table `READONLY`](bug-revert-sets-readonly-again.md)
 - [One frequently written column failed a revert](bug-revert-stalls-on-hot-column.md)
@@ -186,10 +240,12 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A revert refilled a column that a version delete had emptied](bug-revert-undoes-later-version-delete.md)
 - [A revert emptied columns after their TTL was raised](bug-revert-uses-old-ttl.md)
 - [Reverting one wide row stopped the server](bug-revert-wide-row-exhausts-heap.md)
+- [A revert's write could follow a truncation or drop](bug-revert-write-follows-truncation.md)
 - [A cancelled revert wrote another batch](bug-revert-writes-after-cancel.md)
 - [A revert wrote a value that had been replaced](bug-revert-writes-replaced-value.md)
 - [A revert wrote to a namespace that was dropped and created again](bug-revert-writes-to-recreated-namespace.md)
 - [A revoked token became valid at the source](bug-revoked-token-created-late.md)
+- [A rollback just after a full's commit left its cut unrecorded](bug-rollback-after-commit-loses-cut-record.md)
 - [A failback left the fence of a forgotten promotion](bug-rollback-leaves-source-fenced.md)
 - [A new configuration expired the backups of an intact repository](bug-runbook-init-expires-backups.md)
 - [A stalled S3 PUT stopped a tenant's backups](bug-s3-put-has-no-timeout.md)
@@ -198,12 +254,17 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A server clock that was briefly ahead stopped scheduled fulls and drills](bug-server-clock-step-stops-fulls.md)
 - [A standby backlog of large cells exhausted the server's heap](bug-server-heap-large-cells.md)
 - [A server without the repository kept its tenants](bug-server-without-repository-keeps-tenants.md)
+- [A brief backlog after a spool swap gave a tenant a new id](bug-shard-pressure-changes-tenant-id.md)
+- [A simulation seed did not always repeat its run](bug-simulation-seed-does-not-repeat.md)
 - [Writes while HBase ran without the plugin were lost without a gap](bug-site-without-plugin-loses-writes.md)
 - [A slow proof of net changes restarted forever](bug-slow-proof-restarts-forever.md)
+- [A WAL entry that took over 20 s stalled its RegionServer's tenants](bug-slow-wal-entry-stalls-server.md)
 - [An outage during a restore to the source blocked other restores](bug-source-outage-blocks-remote-restores.md)
+- [A namespace whose drop a rollback undid got no backups](bug-source-rollback-revives-namespace.md)
 - [A rollback of the source's HDFS was noticed only by the next full](bug-source-rollback-undetected.md)
 - [A compaction after a split purged a tombstone without a marker](bug-split-compaction-purge-not-logged.md)
 - [A split during a scan brought back deleted rows at the source](bug-split-revives-compacted-file.md)
+- [With `hbase.wal.split.to.hfile`, a crash changed the source without log or gap](bug-split-to-hfile-changes-source.md)
 - [An agent could start a step of an ended failback](bug-stale-agent-starts-ended-failback.md)
 - [A new owner declared intact backfill lost](bug-stale-backfill-watermark.md)
 - [An obsolete bulk load kept the budget for held files](bug-stale-load-holds-fill-wal-budget.md)
@@ -211,6 +272,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [One tenant whose capture stalled stopped every other full](bug-stalled-tenant-blocks-all-fulls.md)
 - [A reloaded standby table linked to MOB files that HBase's cleaner may archive](bug-standby-clone-links-mob-files.md)
 - [A version delete removed loaded cells with the greatest timestamp from the standby](bug-standby-drops-max-timestamp-cells.md)
+- [WAL replay brought a dropped family's cells back to the standby](bug-standby-replays-dropped-family.md)
 - [With 400 queued baselines, status lost the remote site](bug-status-fails-with-queued-baselines.md)
 - [A family with stripe compaction stalled the standby](bug-stripe-family-stalls-standby.md)
 - [A standby without progress was not listed as a problem](bug-stuck-standby-is-no-problem.md)
@@ -222,23 +284,31 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A tenant's token reported unprotected writes as protected](bug-tenant-token-healthy-after-promotion.md)
 - [A tenant's token saw exceptions and repository paths](bug-tenant-token-sees-exceptions.md)
 - [A token from a promotion restored old data after the failback](bug-tenant-token-stale-after-failback.md)
+- [A tenant's throttle kept a revert from changing any row](bug-throttle-stalls-revert.md)
 - [A used-up read throttle stopped a promoted tenant's backups](bug-throttle-stops-promoted-backups.md)
+- [A truncated S3 listing was not retried](bug-truncated-s3-listing-not-retried.md)
+- [A truncation removed a table's grants from the standby](bug-truncation-removes-standby-grants.md)
 - [Two lost commit files deleted all of a tenant's backups](bug-two-lost-commits-delete-backups.md)
+- [A revert overwrote a later write after another was repeated and undone](bug-undone-revert-hides-later-write.md)
 - [`uninstall` missed a running agent of an earlier release](bug-uninstall-misses-older-agents.md)
 - [A reinstall left no gap if the earlier plugin kept no counters](bug-uninstall-without-counters-leaves-no-gap.md)
 - [One unreadable snapshot stopped the pinned cap for all](bug-unreadable-snapshot-stops-pinned-cap.md)
 - [One cell of type `Maximum` gave a RegionServer's other tenants a gap](bug-untyped-cell-gives-all-tenants-a-gap.md)
+- [A configuration update lifted the fence of a promoted tenant's source](bug-update-config-lifts-source-fence.md)
+- [A configuration update during a major compaction made copies lack rows](bug-update-config-loses-purge.md)
 - [Chunks of release 0.2.0 could not be repaired](bug-upgrade-prevents-chunk-repair.md)
 - [A standby table of release 0.2.0 kept its row size limit](bug-upgraded-standby-keeps-size-limit.md)
 - [One table attribute aborted every RegionServer of the remote site](bug-user-coprocessors-abort-remote-hbase.md)
 - [An object that returned late broke `verify`](bug-verify-crashes-after-late-put-back.md)
 - [`verify` printed `ok` while damage remained](bug-verify-ignores-damage.md)
 - [A crashed verification blocked an erasure](bug-verify-pin-blocks-erase.md)
+- [Each version delete could scan a whole row under the region's lock](bug-version-delete-scans-wide-row.md)
 - [Waiting requests for incrementals blocked the API](bug-waiting-requests-block-api.md)
 - [HBase's WAL replay brought back cells that backups lacked](bug-wal-replay-not-logged.md)
 - [A WAL that was truncated just after its split lost writes without a gap](bug-wal-truncated-before-region-opening.md)
 - [An unacknowledged alert was forgotten](bug-webhook-drops-unacknowledged-alerts.md)
 - [One delete of 100,000 columns blocked its region for over 30 s](bug-wide-row-delete-blocks-region.md)
+- [A collector whose clock was ahead removed a live pin](bug-wrong-clock-removes-pin.md)
 - [A family with a ZSTD dictionary got no full](bug-zstd-dictionary-blocks-fulls.md)
 - [A family with a ZSTD dictionary could not be restored where the dictionary exists](bug-zstd-dictionary-blocks-restores.md)
 - [A family's ZSTD dictionary path aborted remote RegionServers](bug-zstd-dictionary-path-aborts-remote-hbase.md)

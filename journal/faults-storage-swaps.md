@@ -43,7 +43,7 @@ None found a wrong result.
 | 2d54825c with 28c498e2, 202 | 253, stopped | No finding. Stopped to free the machine. |
 | fdc740d7 with the fixes for seeds 72, 73 and 201, 203 | 1,151, complete | No finding in 48 min. Of 355 backups, 251 were restored and checked, and 104 refused after a reported loss. The longest recovery took 172 s. Quota refusals still counted as restore attempts. |
 | 5d2f4996, 204 | 1,044, complete | No finding in 46 min. It ran beside seed 203, at a load average of 110 to 340 on 32 cores. Neither reached the emptied spool of round 5. |
-| 9dd1cd3d, 205, rounds of 3 min | 1,013, ended early | **Open.** Five rounds had no finding. After the sixth, the standbys were not current within 5 min, and the first tenant was reported as stalled while its backup advanced. Remote regions were still offline four minutes after the last fault, for an unknown reason. HBase's WAL splits had failed for 90 s around that fault. No wrong row was found, but 99 restores were never attempted. |
+| 9dd1cd3d, 205, rounds of 3 min | 1,013, ended early | **Open.** Five rounds had no finding. After the sixth, the standbys were not current within 5 min, and the first tenant was reported as stalled while its backup advanced. Remote regions were still offline four minutes after the last fault, [probably in HBase's backoff](faults-seed-205.md#regions-that-stay-offline-for-four-minutes). HBase's WAL splits had failed for 90 s around that fault. No wrong row was found, but 99 restores were never attempted. |
 
 ## A master's listing proves no absence
 

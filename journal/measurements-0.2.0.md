@@ -351,3 +351,24 @@ mvn verify -Dtest=None -Dsurefire.failIfNoSpecifiedTests=false -Dit.test=Standby
 
 The 480 MB step takes 4 to 6 s of CPU time and about 560 MiB of heap. HFiles cost one file per region and step; puts cost
 the RegionServers a WAL write and a flush. The two small HFile figures had ranges of 16 MB, which this command makes smaller.
+
+## Against release 0.3.0
+
+The methods are those of [Performance](../docs/performance.md), under "Cost" (at 77 to 84 MB/s) and "Fulls and restores of one table".
+
+| | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| cores of all agents and servers | 7.6 (7.4 to 8.1) | 6.2 (6.1 to 6.8) |
+| busiest process over the mean | 1.67 (1.39 to 1.71) | 1.30 (1.21 to 1.39) |
+| NameNode calls per second, at both sites | 2,507 (2,418 to 2,544) | 945 (941 to 979) |
+| worst recovery-point age, s | 17.5 (17.0 to 21.1) | 15.3 (15.2 to 15.3) |
+| worst standby lag, s | 22.5 (19.0 to 24.9) | 17.3 (17.1 to 18.3) |
+| link bytes per WAL byte, in 15 s without a full | 0.450 (0.445 to 0.454) | 0.475 (0.448 to 0.484) |
+
+| command, in seconds | 0.2.0 | 0.3.0 |
+| --- | --- | --- |
+| full of the unchanged table | 17.8 (17.3 to 21.5) | 7.8 (7.3 to 8.3) |
+| its restore, the servers' first | 12.7 (12.1 to 16.4) | 10.5 (10.5 to 11.0) |
+| restore with 0.7 GB of scattered updates and deletes in the log | 10.5 (9.0 to 12.0) | 9.1 (8.3 to 9.4) |
+| full after those updates | 22.5 (20.7 to 24.6) | 13.0 (12.8 to 14.0) |
+| its restore | 9.0 (7.1 to 9.6) | 6.8 (6.6 to 6.8) |

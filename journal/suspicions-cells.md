@@ -9,7 +9,13 @@
 | An exception after the remote `preBulkLoadHFile` leaks its entries | Read `RunningWrite`, `RegionGate` and `CutPin` | Already fixed, likewise |
 | A full copies a flipped byte that has valid HDFS checksums | Not rerun | HBase served the same byte, so the copy equals the source |
 | A catch-up run with counters once failed without a log | Not rerun | Unknown |
-| Copies keep one of HBase's two answers; the empty qualifier; intermediate states under `NEW_VERSION_BEHAVIOR`; cuts during a schema change; a region that closes during a bulk load; a partly visible restore of a long name; what `chain_mismatch` ignores | No new attempt | They remain documented limits |
+| A region closes during a bulk load | A cluster test | Fixed: bug-closing-region-load-loses-key.md |
+| Copies keep one of HBase's two answers | A cell's own TTL, on a cluster. The trigger under `NEW_VERSION_BEHAVIOR` was not run | Open: bug-restore-uncovers-dropped-version.md |
+| Intermediate states of a standby | Scans during a step, on a cluster. Rows over 64 MiB and time-range scans were not run | Open: bug-nvb-standby-briefly-lacks-version.md |
+| The empty qualifier gives different answers | On a cluster, 1,000 rows with a deleted column in one file, and a family tombstone behind a put of the empty qualifier in another | The source itself has two answers: a scan of all columns returned no deleted cell, and a scan of that column 936. The restore returned none to either. Only the same files with the same blocks would give both answers. |
+| Cuts during a schema change | On a cluster, `VERSIONS` went from 3 to 1, and one of two regions reopened | The source's descriptor had 1, and its regions showed 1 and 3 versions. The restore showed 1 in both. A restored table opens all regions with one descriptor, so it cannot have both the source's descriptor and its rows. |
+| A restore of a long name is visible early | On a cluster, scans during the restore of 1,000 rows | They saw 0 rows, and then 1,000. HBase can neither clone files to that name nor create a disabled table. A plugin hook that refuses reads until the load ends is untried. |
+| `chain_mismatch` ignores real differences | The full after the restore of bug-restore-uncovers-dropped-version.md | It reported none. The chain cannot tell that difference from a loss until the log has what flushes drop. The other ignored kinds were not run. |
 
 ## The differential test
 

@@ -20,6 +20,9 @@ import picocli.CommandLine.Parameters;
     name = "failback",
     description = "Make the source equal to the promoted copy, and move the tenant back to it.")
 final class FailbackCommand extends Subcommand {
+  /** A server refuses the request for a few seconds after a pause. */
+  private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
+
   @Parameters(paramLabel = "TENANT")
   String tenant;
 
@@ -33,8 +36,17 @@ final class FailbackCommand extends Subcommand {
     String path =
         ApiClient.formatPath("/v1/tenants/%s/standby/failback?dry_run=%s", tenant, dryRun.isSet);
     RecoveryViews.Failback started =
-        getRemoteApi()
-            .post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, RecoveryViews.Failback.class);
+        new Poller(dryRun.isSet ? Duration.ZERO : START_TIMEOUT)
+            .poll(
+                () ->
+                    Optional.of(
+                        getRemoteApi()
+                            .post(
+                                path,
+                                Map.of(),
+                                ApiClient.DEFAULT_TIMEOUT,
+                                RecoveryViews.Failback.class)),
+                () -> "no server accepted the request");
     RecoveryViews.Failback failback = dryRun.isSet ? started : waitForFailback(started);
     print(
         failback,

@@ -5,9 +5,9 @@ import dev.tallow.remote.catalog.HoldRecords;
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
 
-/** Stores {@link HoldRecords} under HBase's root directory. */
+/** Stores {@link HoldRecords.Markers} in one directory under HBase's root directory. */
 public final class HBaseHoldMarkers extends HoldMarkers implements HoldRecords.Markers {
-  public HBaseHoldMarkers(Configuration configuration) throws IOException {
-    super(configuration);
+  public HBaseHoldMarkers(Configuration configuration, String directory) throws IOException {
+    super(configuration, directory);
   }
 }

@@ -8,6 +8,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
@@ -73,6 +74,13 @@ public final class HBaseSite implements Closeable {
     Configuration derived = new Configuration(configuration);
     overrides.forEach(derived::set);
     return new HBaseSite(derived, attributes);
+  }
+
+  /** Returns the same cluster with a separate connection, which sends one more attribute. */
+  public HBaseSite withAttribute(String name, byte[] value) {
+    Map<String, byte[]> attributes = new HashMap<>(connectionAttributes);
+    attributes.put(name, value);
+    return deriveSite(Map.of(), attributes);
   }
 
   public Configuration getConfiguration() {

@@ -63,6 +63,8 @@ public final class NamespaceSettingsConverter {
       Map<String, String> properties =
           new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration());
       properties.remove(Fence.PROPERTY);
+      properties.remove(Fence.FROZEN_BRANCH_PROPERTY);
+      properties.remove(Fence.STALE_TIMESTAMP_PROPERTY);
       QuotasAndGrants current =
           QuotasAndGrants.readSettings(
               admin, namespace, () -> NamespaceTables.listNames(admin, namespace));

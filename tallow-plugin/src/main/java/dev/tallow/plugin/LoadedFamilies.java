@@ -2,7 +2,9 @@ package dev.tallow.plugin;
 
 import dev.tallow.plugin.source.CellTypes;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.security.PrivilegedExceptionAction;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -26,6 +28,12 @@ import org.slf4j.LoggerFactory;
  * same applies to invalid {@link CellTypes}.
  */
 public final class LoadedFamilies {
+  /** Reads one file of a bulk load, whose target is {@code family}. */
+  @FunctionalInterface
+  public interface FileInspector<T> {
+    Optional<T> inspectFile(byte[] family, HFile.Reader reader) throws IOException;
+  }
+
   private LoadedFamilies() {}
 
   /**
@@ -36,50 +44,65 @@ public final class LoadedFamilies {
    */
   public static void checkFiles(Configuration configuration, List<Pair<byte[], String>> files)
       throws DoNotRetryIOException {
-    Optional<String> mismatch;
+    List<String> mismatches;
     try {
-      PrivilegedExceptionAction<Optional<String>> search = () -> findMismatch(configuration, files);
-      mismatch = RpcServer.getRequestUser().orElse(User.getCurrent()).runAs(search);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      return;
+      mismatches = inspectFiles(configuration, files, LoadedFamilies::findMismatch);
     } catch (IOException | RuntimeException e) {
       LoggerFactory.getLogger(LoadedFamilies.class)
           .warn("Tallow cannot read the files of a bulk load: {}", e.toString());
       return;
     }
-    if (mismatch.isPresent()) {
-      throw new DoNotRetryIOException(mismatch.get());
+    if (!mismatches.isEmpty()) {
+      throw new DoNotRetryIOException(mismatches.get(0));
     }
   }
 
-  private static Optional<String> findMismatch(
-      Configuration configuration, List<Pair<byte[], String>> files) throws IOException {
-    for (Pair<byte[], String> file : files) {
-      Path path = new Path(file.getSecond());
-      // A cached instance would outlive the request's user.
-      try (FileSystem fileSystem = FileSystem.newInstance(path.toUri(), configuration);
-          HFile.Reader reader =
-              HFile.createReader(fileSystem, path, CacheConfig.DISABLED, true, configuration)) {
-        List<Cell> keys =
-            Stream.concat(reader.getFirstKey().stream(), reader.getLastKey().stream()).toList();
-        if (keys.stream().anyMatch(CellTypes::isUntypedPut)) {
-          return Optional.of(
-              "file %s has a cell that is neither a put nor a tombstone, so Tallow cannot back it up; write the file again with type Put"
-                  .formatted(path));
-        }
-        Optional<String> mismatch =
-            keys.stream()
-                .filter(key -> !CellUtil.matchingFamily(key, file.getFirst()))
-                .map(key -> Bytes.toStringBinary(CellUtil.cloneFamily(key)))
-                .findFirst();
-        if (mismatch.isPresent()) {
-          return Optional.of(
-              "file %s has cells of family '%s', so Tallow cannot back them up in family '%s'; write the file again with the target's family"
-                  .formatted(path, mismatch.get(), Bytes.toStringBinary(file.getFirst())));
-        }
-      }
+  /**
+   * Opens each file with the client's permissions, and returns the results of {@code inspector}.
+   */
+  public static <T> List<T> inspectFiles(
+      Configuration configuration, List<Pair<byte[], String>> files, FileInspector<T> inspector)
+      throws IOException {
+    PrivilegedExceptionAction<List<T>> inspection =
+        () -> {
+          List<T> results = new ArrayList<>();
+          for (Pair<byte[], String> file : files) {
+            Path path = new Path(file.getSecond());
+            // A cached instance would outlive the request's user.
+            try (FileSystem fileSystem = FileSystem.newInstance(path.toUri(), configuration);
+                HFile.Reader reader =
+                    HFile.createReader(
+                        fileSystem, path, CacheConfig.DISABLED, true, configuration)) {
+              inspector.inspectFile(file.getFirst(), reader).ifPresent(results::add);
+            }
+          }
+          return results;
+        };
+    try {
+      return RpcServer.getRequestUser().orElse(User.getCurrent()).runAs(inspection);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while reading the files of a bulk load");
     }
-    return Optional.empty();
+  }
+
+  private static Optional<String> findMismatch(byte[] family, HFile.Reader reader) {
+    List<Cell> keys =
+        Stream.concat(reader.getFirstKey().stream(), reader.getLastKey().stream()).toList();
+    if (keys.stream().anyMatch(CellTypes::isUntypedPut)) {
+      return Optional.of(
+          "file %s has a cell that is neither a put nor a tombstone, so Tallow cannot back it up; write the file again with type Put"
+              .formatted(reader.getPath()));
+    }
+    return keys.stream()
+        .filter(key -> !CellUtil.matchingFamily(key, family))
+        .findFirst()
+        .map(
+            key ->
+                "file %s has cells of family '%s', so Tallow cannot back them up in family '%s'; write the file again with the target's family"
+                    .formatted(
+                        reader.getPath(),
+                        Bytes.toStringBinary(CellUtil.cloneFamily(key)),
+                        Bytes.toStringBinary(family)));
   }
 }

@@ -93,6 +93,9 @@ public final class PluginLinkage {
       throws ReflectiveOperationException {
     Class<?> owner = loadClass(member.owner());
     boolean isField = !member.descriptor().startsWith("(");
+    if (isField && owner == PrivateField.class && lookup.lookupClass() != owner) {
+      PrivateField.valueOf(member.name()).getField();
+    }
     MethodType type =
         MethodType.fromMethodDescriptorString(
             (isField ? "()" : "") + member.descriptor(), PluginLinkage.class.getClassLoader());

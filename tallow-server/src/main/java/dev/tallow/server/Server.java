@@ -17,6 +17,7 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.remote.catalog.HoldRecords;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.LinkHandlers;
@@ -33,6 +34,7 @@ import dev.tallow.server.link.BackfillHandlers;
 import dev.tallow.server.link.LinkServer;
 import dev.tallow.server.recovery.BranchService;
 import dev.tallow.server.recovery.RecoveryService;
+import dev.tallow.server.restore.OverflowStorage;
 import dev.tallow.server.restore.RestoreService;
 import dev.tallow.server.revert.RevertService;
 import dev.tallow.server.standby.StandbyService;
@@ -46,6 +48,7 @@ import java.util.List;
 
 /** The remote-site process: wires its services together and stops them. */
 public final class Server {
+  private static final Duration FULL_RECORD_INTERVAL = Duration.ofSeconds(1);
   private static final Duration KEY_INTERVAL = Duration.ofSeconds(1);
 
   private Server() {}
@@ -77,7 +80,14 @@ public final class Server {
     Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
     Repository repository =
         new Repository(
-            storage, clock, new HoldRecords(new HBaseHoldMarkers(site.getConfiguration())));
+            storage,
+            clock,
+            new HoldRecords(new HBaseHoldMarkers(site.getConfiguration(), "holds")));
+    HoldRecords.Markers fullMarkers = new HBaseHoldMarkers(site.getConfiguration(), "fulls");
+    tasks.repeat(
+        "full-records",
+        () -> FULL_RECORD_INTERVAL,
+        () -> repository.getFullRecords().synchronizeMarkers(fullMarkers));
     ServerContext context =
         new ServerContext(file, clock, ownership, tasks, site, storage, repository);
 
@@ -87,8 +97,11 @@ public final class Server {
         () -> KEY_INTERVAL,
         () -> store.keyHolders().publishKeys(ownership.getSelf(), MasterKeys.read(keyFile)));
     ChainService.start(context, repository);
+    var promotions = new OverflowPromotions(repository, OverflowStorage.openIfSupported(context));
     HBaseStandby standby =
-        daemon.register(StandbyService.start(context, repository.getCompletedSteps())).getCluster();
+        daemon
+            .register(StandbyService.start(context, repository.getCompletedSteps(), promotions))
+            .getCluster();
     ReturnBudget returnBudget =
         new ReturnBudget(file, InstantSource.system(), () -> ownership.getMembers().size());
     RestoreService restores = daemon.register(RestoreService.start(context, returnBudget));
@@ -107,7 +120,8 @@ public final class Server {
     recoveryRoutes.addAll(
         daemon.register(new RevertService(context, returnBudget, seals)).listRoutes());
     ApiServer api =
-        daemon.register(ServerApi.start(context, repository, restores, seals, recoveryRoutes));
+        daemon.register(
+            ServerApi.start(context, repository, restores, promotions, seals, recoveryRoutes));
     new RepositoryMonitor(
             membership,
             cause -> {

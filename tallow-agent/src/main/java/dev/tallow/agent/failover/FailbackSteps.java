@@ -14,6 +14,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Failures;
+import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.restore.SourceReplacer;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
@@ -49,7 +50,10 @@ final class FailbackSteps {
   private final ExecutorService ddlExecutor;
 
   /** Each poll repeats these, so a tenant that waits for its re-baseline occupies no thread. */
-  private final Map<TenantId, FailoverMethods.Report> pendingReports = new ConcurrentHashMap<>();
+  private final Map<TenantId, PendingReport> pendingReports = new ConcurrentHashMap<>();
+
+  /** {@code bypassCount} is that of {@link SourceFences#clearFenceBypass}, before the barrier. */
+  private record PendingReport(FailoverMethods.Report report, long bypassCount) {}
 
   FailbackSteps(
       AgentContext context, LinkClient link, CaptureClock captureClock, SourceFences sourceFences) {
@@ -72,19 +76,24 @@ final class FailbackSteps {
             .call(FailoverMethods.REPORT_FINISHED, branch, finished)
             .ended();
       }
-      FailoverMethods.Report pending = pendingReports.get(branch);
-      if (pending != null && pending.step().isSameStep(step)) {
-        return sendReport(pending);
+      PendingReport pending = pendingReports.get(branch);
+      if (pending != null
+          && pending.report().step().isSameStep(step)
+          && pending.bypassCount() == clearFenceBypass(branch, step)) {
+        return sendReport(pending.report());
       }
       return switch (step.phase()) {
         case REQUESTED -> reportWhenRestorable(branch, step);
         case SENDING -> {
+          sourceFences.endEarlierAttempts(branch, step);
           buildStaging(getFull(branch, step));
           sourceFences.setReplaceable(branch.name(), true);
           yield reportWhenRestorable(branch, step);
         }
         case STAGED -> {
-          replaceTables(getFull(branch, step));
+          try (HBaseSite site = SourceFences.deriveAttemptSite(context.site(), branch, step)) {
+            replaceTables(site, getFull(branch, step));
+          }
           yield sendReport(new FailoverMethods.Report(branch, step, null, 0, null));
         }
         case REPLACED -> {
@@ -147,9 +156,11 @@ final class FailbackSteps {
    * The replacement is logged as a gap. Its intermediate states are therefore not restorable, and
    * the re-baseline is compared with the old tables instead of with dropped ones.
    */
-  private void replaceTables(FullRemote.FullId full) throws IOException, InterruptedException {
+  private void replaceTables(HBaseSite site, FullRemote.FullId full)
+      throws IOException, InterruptedException {
     String tenant = full.tenant().name();
-    SourceReplacer replacer = new SourceReplacer(context.site(), ddlExecutor, full, readPlan(full));
+    SourceReplacer replacer = new SourceReplacer(site, ddlExecutor, full, readPlan(full));
+    sourceFences.requireNoBypass(tenant);
     TenantSpool queue = context.spool().open(tenant);
     boolean registered = queue.refresh().tenant() != null;
     if (registered) {
@@ -169,6 +180,7 @@ final class FailbackSteps {
     String tenant = branch.name();
     TenantId source = null;
     long time = 0;
+    long bypassCount = clearFenceBypass(branch, step);
     try (org.apache.hadoop.hbase.client.Admin admin = context.site().getConnection().getAdmin()) {
       if (NamespaceSettingsConverter.hasNamespace(admin, tenant)) {
         time = waitForBarrier(tenant);
@@ -178,8 +190,15 @@ final class FailbackSteps {
       }
     }
     var report = new FailoverMethods.Report(branch, step, source, time, null);
-    pendingReports.put(branch, report);
+    pendingReports.put(branch, new PendingReport(report, bypassCount));
     return sendReport(report);
+  }
+
+  /** The report of phase SENDING is the last before the source's tables are dropped. */
+  private long clearFenceBypass(TenantId branch, Failover step) throws IOException {
+    return step.phase() == Failover.Phase.SENDING
+        ? sourceFences.clearFenceBypass(branch.name())
+        : 0;
   }
 
   private long waitForBarrier(String tenant) throws IOException, InterruptedException {

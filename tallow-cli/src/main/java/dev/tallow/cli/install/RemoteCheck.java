@@ -11,6 +11,7 @@ import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.RepositoryStore;
+import dev.tallow.plugin.WalSplitMode;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.StandbyMasterObserver;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.ClusterMetrics;
 import org.apache.hadoop.hbase.ServerMetrics;
 import org.apache.hadoop.hbase.TableName;
@@ -58,11 +60,22 @@ public final class RemoteCheck extends SiteCheck {
     runTest(
         "plugin",
         output -> {
+          checkWalSplitMode(output, site.getConfiguration());
           requireLinkedPlugin(site);
           checkPlugin(output, readClusterMetrics(site));
         });
     runTest("repository", output -> checkRepository(output, site));
     runTest("keys", output -> checkKeys(output, site));
+  }
+
+  /** Only the source's plugin can override this setting. */
+  static void checkWalSplitMode(Findings output, Configuration configuration) {
+    if (WalSplitMode.splitsToHFiles(configuration)) {
+      output.add(
+          Finding.Result.FAILED,
+          WalSplitMode.SPLIT_TO_HFILE_KEY
+              + " is true on this host, so a RegionServer's crash can change a standby's cells; set it to false");
+    }
   }
 
   /** A plugin that does not link with HBase answers this request with its fault. */

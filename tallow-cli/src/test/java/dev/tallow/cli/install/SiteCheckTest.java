@@ -50,6 +50,19 @@ class SiteCheckTest {
   }
 
   @Test
+  void remoteSiteThatSplitsWalsToHFilesFails() {
+    Configuration configuration = new Configuration(false);
+    List<Finding.Result> results = new ArrayList<>();
+
+    RemoteCheck.checkWalSplitMode((result, message) -> results.add(result), configuration);
+    assertThat(results).isEmpty();
+
+    configuration.setBoolean("hbase.wal.split.to.hfile", true);
+    RemoteCheck.checkWalSplitMode((result, message) -> results.add(result), configuration);
+    assertThat(results).containsExactly(Finding.Result.FAILED);
+  }
+
+  @Test
   void overrideOfAMisspelledTenantIsReported() {
     Settings settings =
         new Settings(Map.of("tenants.Acme.retention", "365d", "tenants.globex.retention", "90d"));

@@ -1,8 +1,10 @@
 package dev.tallow.common.link;
 
 import dev.tallow.common.model.ObjectRef;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
 import java.util.List;
 
 /**
@@ -27,6 +29,20 @@ public record Shipment(
     public Receipt(long logEnd, boolean partsMissing) {
       this(logEnd, partsMissing, false);
     }
+  }
+
+  /** Repeats a drop at {@code time} that the remote site has confirmed, and may have lost since. */
+  public static Shipment ofConfirmedDrop(TenantId tenant, long time) {
+    List<TimedOperation> drop = List.of(new TimedOperation(time, new Operation.DropNamespace()));
+    return new Shipment(
+        tenant, time, List.of(), List.of(new Segment(time - 1, time, List.of(), drop, null)));
+  }
+
+  /** Whether this is from {@link #ofConfirmedDrop}. No other shipment has a released segment. */
+  public boolean isConfirmedDrop() {
+    return segments.size() == 1
+        && segments.get(0).to() == releasedTo
+        && segments.get(0).dropsNamespace();
   }
 
   public long getUploadBytes() {

@@ -30,7 +30,7 @@ public record Failover(
    * What the servers know of the promoted namespace.
    *
    * @param epoch the last one that was reserved for a change of its fence
-   * @param source the source's tenant id, as an agent last reported it
+   * @param source the source's tenant id, as an agent last reported it before the replacement
    * @param lossCut the cut of the last full before the namespace was last lost, or zero
    * @param missing whether it is still lost
    */

@@ -52,6 +52,12 @@ public sealed interface Operation {
   /** The table now exists and is empty. */
   record CreateTable(TableSchema schema, List<byte[]> splitKeys) implements Operation {}
 
+  /**
+   * A split or merge made {@code range} one region of {@code table}. No row changes, so {@link
+   * #findTable} is empty.
+   */
+  record DefineRegion(String table, KeyRange range) implements Operation {}
+
   /** The schema changed. A family that it omits loses its cells; a new family starts empty. */
   record AlterTable(TableSchema schema) implements Operation {}
 

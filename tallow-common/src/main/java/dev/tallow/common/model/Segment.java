@@ -84,6 +84,13 @@ public record Segment(
         .anyMatch(timed -> timed.operation() instanceof Operation.DropNamespace);
   }
 
+  /** Lists the operations that a standby applies. It has region boundaries of its own. */
+  public List<TimedOperation> listStandbyOperations() {
+    return operations.stream()
+        .filter(timed -> !(timed.operation() instanceof Operation.DefineRegion))
+        .toList();
+  }
+
   public List<TimedOperation> listMasterStarts() {
     return operations.stream()
         .filter(timed -> timed.operation() instanceof Operation.StartMaster)

@@ -5,6 +5,7 @@ import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.store.ObjectStore;
+import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,20 +19,26 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import javax.xml.stream.XMLStreamException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.core.interceptor.Context;
+import software.amazon.awssdk.core.interceptor.ExecutionAttributes;
+import software.amazon.awssdk.core.interceptor.ExecutionInterceptor;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.apache.ApacheHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -54,6 +61,21 @@ public final class S3ObjectStore implements ObjectStore {
   @FunctionalInterface
   private interface Request<T> {
     T send();
+  }
+
+  /** The SDK's parser throws an unchecked exception for a failed read, which it does not retry. */
+  private static final class ListingBuffer implements ExecutionInterceptor {
+    @Override
+    public Optional<InputStream> modifyHttpResponseContent(
+        Context.ModifyHttpResponse context, ExecutionAttributes attributes) {
+      return context
+          .responseBody()
+          .map(
+              body ->
+                  context.request() instanceof ListObjectsV2Request
+                      ? new ByteArrayInputStream(readAllBytes(body))
+                      : body);
+    }
   }
 
   /** Opens {@code s3://BUCKET/PREFIX} with the configured credentials, region and endpoint only. */
@@ -83,8 +105,13 @@ public final class S3ObjectStore implements ObjectStore {
             .serviceConfiguration(s3 -> s3.expectContinueEnabled(false))
             .overrideConfiguration(
                 overrides ->
-                    overrides.retryStrategy(
-                        retries -> retries.retryOnException(S3ObjectStore::isConflict)))
+                    overrides
+                        .retryStrategy(
+                            retries ->
+                                retries
+                                    .retryOnException(S3ObjectStore::isConflict)
+                                    .retryOnExceptionOrCauseInstanceOf(XMLStreamException.class))
+                        .addExecutionInterceptor(new ListingBuffer()))
             .region(Region.of(settings.get(RepositorySettings.S3_REGION)))
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
@@ -157,12 +184,7 @@ public final class S3ObjectStore implements ObjectStore {
    * short result for a truncated object, and record a gap.
    */
   private static byte[] readBody(GetObjectResponse response, InputStream body) {
-    byte[] content;
-    try {
-      content = body.readAllBytes();
-    } catch (IOException e) {
-      throw RetryableException.create("cannot read the response: " + e, e);
-    }
+    byte[] content = readAllBytes(body);
     if (!Objects.equals(response.contentLength(), (long) content.length)
         && response.sdkHttpResponse().firstMatchingHeader("Transfer-Encoding").isEmpty()) {
       throw RetryableException.create(
@@ -170,6 +192,14 @@ public final class S3ObjectStore implements ObjectStore {
               .formatted(content.length, response.contentLength()));
     }
     return content;
+  }
+
+  private static byte[] readAllBytes(InputStream body) {
+    try {
+      return body.readAllBytes();
+    } catch (IOException e) {
+      throw RetryableException.create("cannot read the response: " + e, e);
+    }
   }
 
   @Override

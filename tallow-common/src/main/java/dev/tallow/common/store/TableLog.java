@@ -25,7 +25,7 @@ public final class TableLog {
   private static final int MAX_FAN_IN = 32;
 
   /** A larger block is one huge cell, which no merge shrinks. */
-  private static final long MAX_BLOCK_BYTES = 4 << 20;
+  public static final long MAX_BLOCK_BYTES = 4 << 20;
 
   private static final long SPILL_BLOCK_BYTES = 256 << 10;
   private static final long SPILL_PIECE_BYTES = 16 << 20;

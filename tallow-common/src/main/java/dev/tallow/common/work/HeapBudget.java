@@ -7,6 +7,9 @@ import java.util.concurrent.Semaphore;
 public final class HeapBudget {
   private static final int BYTES_PER_PERMIT = 1 << 20;
 
+  /** Bounds the key ranges that a server's standbys and restores write at once. */
+  public static final HeapBudget RANGES = new HeapBudget(Runtime.getRuntime().maxMemory() / 2);
+
   private final int permitCount;
   private final Semaphore permits;
 
@@ -23,7 +26,7 @@ public final class HeapBudget {
 
   /**
    * Waits for {@code byteCount} bytes, or for the whole budget if that is less. The calling thread
-   * must hold no other reservation.
+   * must hold no other reservation of this budget.
    */
   public Reservation reserveBytes(long byteCount) throws InterruptedIOException {
     int count = (int) Math.min(permitCount, byteCount / BYTES_PER_PERMIT);

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CommitLogRollbackTest extends CommitLogTestBase {
   /** Returns a task that puts the log's current objects back. */
@@ -318,5 +319,25 @@ class CommitLogRollbackTest extends CommitLogTestBase {
     assertThat(reader.refresh().state().tables()).containsExactly("kept");
     append(paused, "resumed");
     assertThat(readTables()).containsExactly("kept", "resumed");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "no other object has the deleted commit's changes",
+      withExceptions = CorruptObjectException.class)
+  void writerThatDiesAfterALateDeletionPreservesTheOlderState() throws IOException {
+    appendMany("kept", 20);
+    Task rollback = copyLog();
+    appendMany("lost", 11);
+    Task deleteAndDie =
+        () -> {
+          rollback.run();
+          store.deleteObject(getCommitName(18));
+          throw new IOException("the writer died");
+        };
+
+    append(openLog(pauseBefore("deleteObject", 2, deleteAndDie)), "trimming");
+
+    assertThat(readTables()).hasSize(20);
   }
 }

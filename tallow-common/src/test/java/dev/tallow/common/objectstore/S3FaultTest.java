@@ -26,6 +26,8 @@ import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The responses of a failing S3 server or network, which a real server cannot be made to give. */
 class S3FaultTest {
@@ -188,5 +190,19 @@ class S3FaultTest {
         assertThatCode(() -> listener.accept().close()).doesNotThrowAnyException();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30})
+  void truncatedListingIsRetried(int sentLength) throws IOException {
+    String listing =
+        "<ListBucketResult><IsTruncated>false</IsTruncated><CommonPrefixes><Prefix>catalog/a/</Prefix></CommonPrefixes></ListBucketResult>";
+    ObjectStore store =
+        openStore(
+            sendPrefix(200, listing, sentLength),
+            sendBody(200, listing.substring(0, 30)),
+            sendBody(200, listing));
+
+    assertThat(store.list("catalog")).extracting(ObjectStore.Entry::name).containsExactly("a");
   }
 }

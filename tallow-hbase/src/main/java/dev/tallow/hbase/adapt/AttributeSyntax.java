@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 
@@ -16,6 +17,8 @@ final class AttributeSyntax {
       List.of(
           TableDescriptor::getDurability,
           TableDescriptor::getPriority,
+          TableDescriptor::getMaxFileSize,
+          TableDescriptor::getMemStoreFlushSize,
           TableDescriptor::getNormalizerTargetRegionCount,
           TableDescriptor::getNormalizerTargetRegionSize);
 
@@ -27,8 +30,14 @@ final class AttributeSyntax {
           ColumnFamilyDescriptor::getBloomFilterType,
           ColumnFamilyDescriptor::getInMemoryCompaction,
           ColumnFamilyDescriptor::getScope,
+          ColumnFamilyDescriptor::getBlocksize,
+          ColumnFamilyDescriptor::getDFSReplication,
           ColumnFamilyDescriptor::getMobThreshold,
           ColumnFamilyDescriptor::getMobCompactPartitionPolicy);
+
+  /** These select or configure the file system, which only the site may do. */
+  private static final Pattern FILE_SYSTEM_KEYS =
+      Pattern.compile("fs\\..*|hbase\\.(rootdir|wal\\.dir)");
 
   private AttributeSyntax() {}
 
@@ -46,6 +55,7 @@ final class AttributeSyntax {
           FAMILY_PARSERS);
     }
     for (Attributes map : table.listAllMaps()) {
+      map.suspendKeys(FILE_SYSTEM_KEYS);
       map.toMap()
           .forEach(
               (key, value) -> {

@@ -36,7 +36,7 @@ final class StoreFileTrackers {
     }
   }
 
-  /** Gives {@code table} the trackers of {@code current}. */
+  /** Gives {@code table} the trackers of {@code current}, and records its own for a failback. */
   static void copyTrackers(TableAttributes current, TableAttributes table) {
     copyKeys(current.values(), table.values());
     for (TableAttributes.Family family : table.families()) {
@@ -50,6 +50,12 @@ final class StoreFileTrackers {
   }
 
   private static void copyKeys(Attributes from, Attributes to) {
+    String kept = from.findValue(TRACKER_KEY);
+    if (kept == null) {
+      to.suspendKey(TRACKER_KEY);
+    } else if (to.findValue(TRACKER_KEY) != null && STOCK_TRACKER.matcher(kept).matches()) {
+      to.overrideValue(TRACKER_KEY, kept);
+    }
     Stream.of(TRACKER_KEY, ORIGIN_KEY, DESTINATION_KEY)
         .forEach(key -> to.replaceValue(key, from.findValue(key)));
   }

@@ -33,7 +33,6 @@ public final class TableAdapter {
 
   private static final Pattern CONFIGURATION_KEY =
       Pattern.compile("SPLIT_POLICY|FLUSH_POLICY|(hbase|hfile|hadoop|io|fs|dfs)\\..*");
-  private static final Pattern CLASS_NAME = Pattern.compile("(?:[a-z_]\\w*+\\.)++[A-Z][\\w$]*+");
   private static final Pattern CLASS_KEY = Pattern.compile("FLUSH_POLICY|.*\\.class(es)?");
   private static final String ABORT_KEY = "hbase.coprocessor.abortonerror";
   private static final String ERASURE_CODING_KEY = "ERASURE_CODING_POLICY";
@@ -90,6 +89,7 @@ public final class TableAdapter {
     TableAttributes table = TableAttributes.of(original);
     table.listAllMaps().forEach(Attributes::undoChanges);
     AttributeSyntax.suspendInvalidValues(table);
+    StoreConflicts.suspendConflictingKeys(table, probe.connection().getConfiguration());
     CompressionDictionaries.suspendMissingFiles(
         table,
         probe.connection().getConfiguration(),
@@ -148,7 +148,8 @@ public final class TableAdapter {
       return true;
     }
     for (String item : Splitter.on(',').trimResults().omitEmptyStrings().split(value)) {
-      if ((CLASS_KEY.matcher(key).matches() || CLASS_NAME.matcher(item).matches())
+      if ((CLASS_KEY.matcher(key).matches()
+              || ConfigurationSyntax.CLASS_NAME.matcher(item).matches())
           && !probe.hasClass(item)) {
         return false;
       }

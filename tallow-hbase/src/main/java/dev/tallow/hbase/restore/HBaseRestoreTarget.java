@@ -256,14 +256,17 @@ public final class HBaseRestoreTarget implements RestoreTarget {
         });
   }
 
-  /** Drops each target table and clones its replacement; {@code guarded} may change them. */
-  void replaceTables(RestoreSpec spec, TableLoader guarded) throws IOException {
+  /** Drops each target table and clones its replacement; {@code guardedSite} may change them. */
+  void replaceTables(RestoreSpec spec, HBaseSite guardedSite) throws IOException {
+    TableLoader guarded = new TableLoader(guardedSite);
     forEachTable(
         spec,
         (admin, index) -> {
           if (!getMarker(spec, index).sharesRegionIds(admin)) {
             guarded.dropTable(getTargetName(spec, index));
-            admin.cloneSnapshot(getSnapshotName(spec, index), getTargetName(spec, index));
+            try (Admin guardedAdmin = guardedSite.getConnection().getAdmin()) {
+              guardedAdmin.cloneSnapshot(getSnapshotName(spec, index), getTargetName(spec, index));
+            }
           }
           if (!canCloneFiles(spec, index)) {
             guarded.loadKeptFiles(getStagingName(spec, index), getTargetName(spec, index));

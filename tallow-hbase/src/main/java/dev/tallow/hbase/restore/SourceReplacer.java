@@ -21,7 +21,6 @@ import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreSpec;
 import java.io.IOException;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
@@ -136,8 +135,7 @@ public final class SourceReplacer {
   public void replaceTables(SourceFences fences) throws IOException {
     NamespaceAdapter adapter = new NamespaceAdapter(site.getConnection());
     NamespaceSettings settings = plan.settings();
-    try (HBaseSite guarded =
-            site.deriveSite(Map.of(), Map.of(ClusterFlags.REPLACER_ATTRIBUTE, new byte[] {1}));
+    try (HBaseSite guarded = site.withAttribute(ClusterFlags.REPLACER_ATTRIBUTE, new byte[] {1});
         Admin admin = site.getConnection().getAdmin()) {
       // An agent of an earlier release leaves the staging tables unsealed.
       target.seal(spec, tables, false);
@@ -146,7 +144,7 @@ public final class SourceReplacer {
       NamespaceSettingsConverter.removeQuotas(admin, namespace);
       if (fences.isReplaceable(namespace)) {
         TableLoader dropper = new TableLoader(guarded);
-        target.replaceTables(spec, dropper);
+        target.replaceTables(spec, guarded);
         for (TableName table : NamespaceTables.listNames(admin, namespace)) {
           if (spec.tables().stream()
               .noneMatch(kept -> kept.target().equals(table.getQualifierAsString()))) {

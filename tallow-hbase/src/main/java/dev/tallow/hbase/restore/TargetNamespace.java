@@ -2,6 +2,7 @@ package dev.tallow.hbase.restore;
 
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.OwnerGrants;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.remote.restore.RestoreSpec;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 
 /**
@@ -62,6 +64,9 @@ record TargetNamespace(Admin admin, RestoreSpec spec) {
     Map<String, String> tableNames =
         spec.tables().stream()
             .collect(Collectors.toMap(RestoreSpec.Table::source, RestoreSpec.Table::target));
+    for (String table : tableNames.values()) {
+      OwnerGrants.revokeGrant(admin, TableName.valueOf(getName(), table));
+    }
     List<String> warnings =
         new ArrayList<>(
             NamespaceSettingsConverter.applyQuotasAndGrants(

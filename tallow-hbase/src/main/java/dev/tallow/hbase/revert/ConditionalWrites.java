@@ -52,6 +52,12 @@ final class ConditionalWrites {
         : createCondition(row.row(), conditional, table).build(mutations);
   }
 
+  /** Returns the mutations of a result of {@link #createWrite}. */
+  static List<Mutation> listMutations(Row write) {
+    Row action = write instanceof CheckAndMutate conditional ? conditional.getAction() : write;
+    return ((RowMutations) action).getMutations();
+  }
+
   /**
    * A filter matches only a row that has a cell, and sees a MOB cell's reference instead of its
    * value. A row without another value to compare is therefore checked by one column.

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.revert;
 
+import com.google.common.base.Throwables;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.NamespaceSettings;
@@ -9,9 +10,11 @@ import dev.tallow.common.work.Failures;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.OwnerGrants;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.plugin.source.RegionFence;
 import dev.tallow.remote.revert.RevertSpec;
 import dev.tallow.remote.revert.RevertTarget;
 import dev.tallow.remote.revert.RowHistory;
@@ -23,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -31,12 +35,16 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.CompoundConfiguration;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.CheckAndMutateResult;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.RegionReplicaUtil;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.client.Row;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
@@ -47,6 +55,7 @@ import org.apache.hadoop.hbase.filter.FilterList;
 import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
 import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
 import org.apache.hadoop.hbase.quotas.QuotaExceededException;
+import org.apache.hadoop.hbase.quotas.RpcThrottlingException;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.security.AccessDeniedException;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -158,6 +167,7 @@ public final class HBaseRevertTarget implements RevertTarget {
   public List<String> applyQuotasAndGrants(NamespaceSettings settings) throws IOException {
     String table = name.getQualifierAsString();
     try (Admin admin = site.getConnection().getAdmin()) {
+      OwnerGrants.revokeGrant(admin, name);
       return NamespaceSettingsConverter.applyQuotasAndGrants(
           admin,
           settings,
@@ -207,6 +217,8 @@ public final class HBaseRevertTarget implements RevertTarget {
         } catch (UncheckedIOException e) {
           throw e.getCause();
         }
+      } catch (IOException e) {
+        throw translateFailure(e);
       }
     }
     return List.copyOf(current.values());
@@ -240,7 +252,24 @@ public final class HBaseRevertTarget implements RevertTarget {
   }
 
   @Override
-  public List<Boolean> writeRows(List<RowRevert> rows) throws IOException {
+  public RowWriter openWriter() throws IOException {
+    NavigableMap<byte[], HRegionLocation> regions = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    try (RegionLocator locator = site.getConnection().getRegionLocator(name)) {
+      for (HRegionLocation location : locator.getAllRegionLocations()) {
+        if (location != null && RegionReplicaUtil.isDefaultReplica(location.getRegion())) {
+          regions.put(location.getRegion().getStartKey(), location);
+        }
+      }
+    }
+    if (!regions.containsKey(HConstants.EMPTY_START_ROW)) {
+      throw new IOException("hbase:meta lacks the first region of table " + name);
+    }
+    return rows -> writeRows(rows, regions);
+  }
+
+  private List<Boolean> writeRows(
+      List<RowRevert> rows, NavigableMap<byte[], HRegionLocation> regionsByStartKey)
+      throws IOException {
     if (rows.isEmpty()) {
       return List.of();
     }
@@ -252,7 +281,12 @@ public final class HBaseRevertTarget implements RevertTarget {
       }
       List<Row> writes = new ArrayList<>();
       for (RowRevert row : rows) {
-        writes.add(ConditionalWrites.createWrite(row, descriptor));
+        Row write = ConditionalWrites.createWrite(row, descriptor);
+        HRegionLocation region =
+            Objects.requireNonNull(regionsByStartKey.floorEntry(row.row())).getValue();
+        ConditionalWrites.listMutations(write)
+            .forEach(mutation -> RegionFence.bindMutation(mutation, region));
+        writes.add(write);
       }
       // Table.checkAndMutate sends a list of one write without its cells' tags.
       Object[] results = new Object[writes.size()];
@@ -263,6 +297,20 @@ public final class HBaseRevertTarget implements RevertTarget {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while writing to table " + name);
+    } catch (IOException e) {
+      throw translateFailure(e);
     }
+  }
+
+  private IOException translateFailure(IOException failure) {
+    List<Throwable> causes =
+        failure instanceof RetriesExhaustedWithDetailsException batch
+            ? batch.getCauses()
+            : List.of(failure);
+    return causes.stream()
+            .flatMap(cause -> Throwables.getCausalChain(cause).stream())
+            .anyMatch(RpcThrottlingException.class::isInstance)
+        ? new ThrottledException(name.getNameAsString(), failure)
+        : failure;
   }
 }

@@ -16,6 +16,7 @@ import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.RegionProbes;
 import dev.tallow.plugin.FlushProbe;
+import dev.tallow.plugin.source.StoreFileLinks;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -149,12 +150,19 @@ public final class HBaseSnapshotSource implements SnapshotSource {
               ? SnapshotType.SKIPFLUSH
               : SnapshotType.FLUSH;
       Map<String, Object> properties = Map.of("TTL", timeToLive.toSeconds());
-      waitForSnapshot(
-          admin,
-          name,
-          admin.snapshotAsync(
-              new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)),
-          timeout);
+      try {
+        waitForSnapshot(
+            admin,
+            name,
+            admin.snapshotAsync(
+                new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)),
+            timeout);
+      } catch (IOException e) {
+        // HBase's procedure fails for such a name after the plugin has completed the snapshot.
+        if (StoreFileLinks.isLinkable(name) || !listSnapshots().containsKey(snapshotName)) {
+          throw e;
+        }
+      }
     }
     long chunkBytes = settings.get().get(FullSettings.CHUNK_SIZE);
     return Optional.of(

@@ -84,7 +84,15 @@ final class MobCursor implements CellCursor {
   }
 
   private byte[] readValue(KeyValue reference, Cell cell) throws IOException {
-    HStoreFile file = getFile(reference, cell.family());
+    HStoreFile file;
+    try {
+      file = getFile(reference, cell.family());
+    } catch (FileNotFoundException e) {
+      throw new FileNotFoundException(
+          "MOB file %s of cell %s is missing; if HBase cannot read that cell either, delete it"
+              .formatted(
+                  MobUtils.getMobFileName(reference), CellUtil.getCellKeyAsString(reference)));
+    }
     try (StoreFileScanner scanner = file.getPreadScanner(false, readPoint, 0, false)) {
       org.apache.hadoop.hbase.Cell found = scanner.seek(reference) ? scanner.peek() : null;
       if (found == null || !CellUtil.matchingRowColumn(found, reference)) {

@@ -5,10 +5,12 @@ import com.github.luben.zstd.ZstdException;
 import com.google.common.base.Throwables;
 import dev.tallow.common.store.CorruptObjectException;
 import java.io.IOException;
+import java.security.KeyException;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.io.hfile.FixedFileTrailer;
+import org.apache.hadoop.hbase.security.EncryptionUtil;
 
 /**
  * Tells a damaged HFile from a failure of storage. HBase throws the same exceptions for both, so
@@ -37,11 +39,7 @@ final class ScanFailures {
 
   /** The rest of an opening also fails without the file's codec or key, which the trailer names. */
   static void throwIfTrailerIsCorrupt(Path file, Exception failure) throws IOException {
-    if (Stream.of(Throwables.getRootCause(failure).getStackTrace())
-        .anyMatch(
-            frame ->
-                frame.getClassName().equals(FixedFileTrailer.class.getName())
-                    && frame.getMethodName().equals("readFromStream"))) {
+    if (hasFrame(Throwables.getRootCause(failure), FixedFileTrailer.class, "readFromStream")) {
       throwIfCorrupt(file, failure);
     }
   }
@@ -52,6 +50,27 @@ final class ScanFailures {
         && cause.getErrorCode() == Zstd.errDictionaryWrong()) {
       throwIfCorrupt(file, failure);
     }
+  }
+
+  /**
+   * No retry reads a file whose master key only a former descriptor named. The key of an existing
+   * family that this process cannot load is an error of its configuration.
+   */
+  static void throwIfMasterKeyDiffers(Path file, Exception failure, boolean familyExists)
+      throws IOException {
+    Throwable cause = Throwables.getRootCause(failure);
+    if (hasFrame(cause, EncryptionUtil.class, "unwrapKey")
+        && (!familyExists || cause instanceof KeyException)) {
+      throwIfCorrupt(file, failure);
+    }
+  }
+
+  private static boolean hasFrame(Throwable cause, Class<?> type, String methodName) {
+    return Stream.of(cause.getStackTrace())
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(type.getName())
+                    && frame.getMethodName().equals(methodName));
   }
 
   /** An exception without a stack trace has an unknown origin. */

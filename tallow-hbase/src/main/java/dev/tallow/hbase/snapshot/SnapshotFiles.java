@@ -246,9 +246,8 @@ final class SnapshotFiles {
 
   /** Opens a file, which the caller closes with {@code closeStoreFile(false)}. */
   HStoreFile openFile(HFileLink link) throws IOException {
-    Configuration store =
-        configurationsByFamily.getOrDefault(
-            link.getOriginPath().getParent().getName(), configuration);
+    String family = link.getOriginPath().getParent().getName();
+    Configuration store = configurationsByFamily.getOrDefault(family, configuration);
     StoreFileInfo info = new StoreFileInfo(store, fileSystem, link.getFileStatus(fileSystem), link);
     HStoreFile file = new HStoreFile(info, BloomType.NONE, CacheConfig.DISABLED);
     try {
@@ -258,6 +257,8 @@ final class SnapshotFiles {
       if (schema == null) {
         // These options are the table's current ones, which a drop or an alter can have changed.
         ScanFailures.throwIfDictionaryDiffers(file.getPath(), e);
+        ScanFailures.throwIfMasterKeyDiffers(
+            file.getPath(), e, configurationsByFamily.containsKey(family));
       }
       throw e;
     }

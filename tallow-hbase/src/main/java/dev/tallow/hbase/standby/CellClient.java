@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.CallQueueTooBigException;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.TableName;
@@ -55,6 +56,9 @@ final class CellClient {
 
   /** HBase's default limit is 10 MiB, including the cell's length fields. */
   private static final int MAX_PUT_CELL_BYTES = 10_000_000;
+
+  /** Two delimiters and the greatest region id. */
+  private static final int LOOKUP_KEY_OVERHEAD_BYTES = 2 + HConstants.NINES.length();
 
   private static final Duration REJECTION_TIMEOUT = Duration.ofMinutes(1);
   private static final Duration PURGE_TIMEOUT = Duration.ofHours(1);
@@ -129,6 +133,7 @@ final class CellClient {
     long deadline = System.nanoTime() + REJECTION_TIMEOUT.toNanos();
     List<Put> pending = puts;
     while (!pending.isEmpty()) {
+      cacheLocationsOfLongRows(pending);
       List<CompletableFuture<Void>> results = client.put(pending);
       List<Put> rejected = new ArrayList<>();
       for (int index = 0; index < results.size(); index++) {
@@ -158,6 +163,25 @@ final class CellClient {
       }
     }
     return refusedCells;
+  }
+
+  private void cacheLocationsOfLongRows(List<Put> puts) throws IOException {
+    for (Put put : puts) {
+      byte[] prefix = truncateForLookup(put.getRow());
+      if (prefix.length < put.getRow().length) {
+        FutureUtils.get(
+            session.getAsyncConnection().getRegionLocator(table).getRegionLocation(prefix));
+      }
+    }
+  }
+
+  /**
+   * Returns as much of {@code row} as fits in a lookup key of hbase:meta, which is a row key too.
+   * Every region boundary is shorter, so the result lies in the region of {@code row}.
+   */
+  private byte[] truncateForLookup(byte[] row) {
+    int maxLength = HConstants.MAX_ROW_LENGTH - table.getName().length - LOOKUP_KEY_OVERHEAD_BYTES;
+    return row.length > maxLength ? Arrays.copyOf(row, maxLength) : row;
   }
 
   /** The limit on timestamps has an exception type; the one on a cell's size has only a message. */
@@ -199,8 +223,11 @@ final class CellClient {
   }
 
   CellCursor readCells(Scan scan) throws IOException {
-    scan.readAllVersions().setAllowPartialResults(true);
-    return toCursor(session.getAsyncConnection().getTable(table).getScanner(scan));
+    byte[] startRow = scan.getStartRow();
+    scan.withStartRow(truncateForLookup(startRow)).readAllVersions().setAllowPartialResults(true);
+    return CellCursors.filter(
+        toCursor(session.getAsyncConnection().getTable(table).getScanner(scan)),
+        cell -> Arrays.compareUnsigned(cell.row(), startRow) >= 0);
   }
 
   static CellCursor toCursor(ResultScanner scanner) {
@@ -326,7 +353,7 @@ final class CellClient {
       RegionInfo region = null;
       for (Cell cell : cells) {
         if (region == null || !region.containsRow(cell.row())) {
-          region = locator.getRegionLocation(cell.row(), true).getRegion();
+          region = locator.getRegionLocation(truncateForLookup(cell.row()), true).getRegion();
         }
         stores
             .computeIfAbsent(region, key -> new TreeSet<>(Bytes.BYTES_COMPARATOR))

@@ -5,10 +5,11 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.failover.PromotedCopies;
-import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.client.Admin;
 
 /** Freezes and unfreezes the promoted namespaces of the remote HBase. */
@@ -40,9 +41,11 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
   }
 
   @Override
-  public void freezeCopy(TenantId holder, long epoch) throws IOException {
+  public void freezeCopy(TenantId holder, long epoch, TenantId branch) throws IOException {
     replacePromotedFence(
-        holder.name(), new Fence(holder.incarnation(), epoch - 1, FROZEN_SESSION, false));
+        holder.name(),
+        new Fence(holder.incarnation(), epoch - 1, FROZEN_SESSION, false),
+        Map.of(Fence.FROZEN_BRANCH_PROPERTY, Long.toString(branch.incarnation())));
     standby.claimFence(holder, epoch, false).close();
   }
 
@@ -50,10 +53,8 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
   @Override
   public void unfreezeCopy(TenantId holder, long epoch) throws IOException {
     if (!replacePromotedFence(
-        holder.name(), new Fence(holder.incarnation(), epoch, FROZEN_SESSION, true))) {
-      try (StandbyReplica replica = standby.claimFence(holder, epoch, false)) {
-        replica.promote(null);
-      }
+        holder.name(), new Fence(holder.incarnation(), epoch, FROZEN_SESSION, true), Map.of())) {
+      standby.unfreezeCopy(holder, epoch);
     }
   }
 
@@ -61,7 +62,8 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
    * Returns false if the namespace is not promoted. The plugin lets no applier session change a
    * promoted namespace, and refuses a lower epoch.
    */
-  private boolean replacePromotedFence(String namespace, Fence fence) throws IOException {
+  private boolean replacePromotedFence(
+      String namespace, Fence fence, Map<String, String> addedProperties) throws IOException {
     standby.publishFence(namespace);
     if (!findFence(namespace)
         .orElseThrow(() -> new IOException("namespace " + namespace + " lacks " + Fence.PROPERTY))
@@ -69,7 +71,12 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
       return false;
     }
     try (Admin admin = site.getConnection().getAdmin()) {
-      NamespaceClient.writeDescriptor(admin, admin.getNamespaceDescriptor(namespace), fence);
+      NamespaceClient.writeDescriptor(
+          admin,
+          NamespaceDescriptor.create(admin.getNamespaceDescriptor(namespace))
+              .addConfiguration(addedProperties)
+              .build(),
+          fence);
     }
     return true;
   }

@@ -86,7 +86,8 @@ final class HBaseReplica implements StandbyReplica {
     return TableName.valueOf(namespace, table);
   }
 
-  void installFence() throws IOException {
+  /** An applier's fence also ends the frozen state that a finished failback has left. */
+  void installFence(boolean isApplier) throws IOException {
     StandbyMarks.createTableIfMissing(site.getConnection());
     try (Admin admin = openAdmin()) {
       if (NamespaceSettingsConverter.createNamespace(
@@ -106,8 +107,12 @@ final class HBaseReplica implements StandbyReplica {
       // A copy that was promoted before has the tenant's limits.
       Map<String, String> properties =
           new NamespaceAdapter(site.getConnection()).adaptForLoading(current.getConfiguration());
-      NamespaceClient.writeDescriptor(
-          admin, NamespaceDescriptor.create(namespace).addConfiguration(properties).build(), fence);
+      NamespaceDescriptor.Builder descriptor =
+          NamespaceDescriptor.create(namespace).addConfiguration(properties);
+      if (isApplier) {
+        descriptor.removeConfiguration(Fence.FROZEN_BRANCH_PROPERTY);
+      }
+      NamespaceClient.writeDescriptor(admin, descriptor.build(), fence);
       reloadFences(admin);
     }
   }
@@ -449,7 +454,8 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   @Override
-  public void promote(@Nullable NamespaceSettings settings) throws IOException {
+  public void promote(@Nullable NamespaceSettings settings, long maxStaleTimestamp)
+      throws IOException {
     try (Admin admin = openAdmin()) {
       adaptTables(admin, TableAdapter.Purpose.REMOTE_SERVING);
       if (settings != null) {
@@ -458,8 +464,15 @@ final class HBaseReplica implements StandbyReplica {
       Map<String, String> properties =
           new NamespaceAdapter(site.getConnection())
               .adaptForServing(DeferredSettings.applyQuotas(admin, namespace));
-      writePromotedFence(
-          admin, NamespaceDescriptor.create(namespace).addConfiguration(properties).build());
+      NamespaceDescriptor.Builder descriptor =
+          NamespaceDescriptor.create(namespace)
+              .addConfiguration(properties)
+              .removeConfiguration(Fence.FROZEN_BRANCH_PROPERTY);
+      if (maxStaleTimestamp >= 0) {
+        descriptor.addConfiguration(
+            Fence.STALE_TIMESTAMP_PROPERTY, Long.toString(maxStaleTimestamp));
+      }
+      writePromotedFence(admin, descriptor.build());
     }
     deleteRecords();
   }

@@ -34,8 +34,9 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
   @Override
   public Optional<Holder> inspect(String namespace) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
-      Fence fence = readFence(namespace);
-      if (fence == null) {
+      NamespaceDescriptor descriptor = readDescriptor(namespace);
+      Fence fence = descriptor == null ? null : Fence.find(descriptor);
+      if (descriptor == null || fence == null) {
         return Optional.empty();
       }
       Set<String> tables = HBaseReplica.listTables(admin, namespace);
@@ -49,7 +50,9 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
               fence.promoted(),
               tables,
               marks.getMark(),
-              marks.getTarget()));
+              marks.getTarget(),
+              Long.parseLong(
+                  descriptor.getConfiguration().getOrDefault(Fence.FROZEN_BRANCH_PROPERTY, "0"))));
     }
   }
 
@@ -63,6 +66,14 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     }
   }
 
+  /** Bypasses the master's cache, as {@link #readFence} does. */
+  private @Nullable NamespaceDescriptor readDescriptor(String namespace) throws IOException {
+    try (Table table = site.getConnection().getTable(TableName.NAMESPACE_TABLE_NAME)) {
+      byte[] row = NamespaceRows.readDescriptor(table, namespace);
+      return row == null ? null : NamespaceRows.decodeDescriptor(row);
+    }
+  }
+
   @Override
   public StandbyReplica claim(TenantId tenant, long epoch) throws IOException {
     return claimFence(tenant, epoch, true);
@@ -73,7 +84,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       throws IOException {
     HBaseReplica replica = new HBaseReplica(acquireSession(tenant.name()), site, tenant, epoch);
     try {
-      replica.installFence();
+      replica.installFence(suspendsAttributes);
       if (suspendsAttributes) {
         replica.suspendAttributes();
       }
@@ -81,6 +92,13 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     } catch (IOException | RuntimeException e) {
       replica.close();
       throw e;
+    }
+  }
+
+  @Override
+  public void unfreezeCopy(TenantId tenant, long epoch) throws IOException {
+    try (StandbyReplica replica = claimFence(tenant, epoch, false)) {
+      replica.promote(null, -1);
     }
   }
 
@@ -113,13 +131,11 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
 
   @Override
   public void publishFence(String namespace) throws IOException {
-    try (Table table = site.getConnection().getTable(TableName.NAMESPACE_TABLE_NAME);
-        Admin admin = site.getConnection().getAdmin()) {
-      byte[] row = NamespaceRows.readDescriptor(table, namespace);
-      if (row == null) {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      NamespaceDescriptor stored = readDescriptor(namespace);
+      if (stored == null) {
         return;
       }
-      NamespaceDescriptor stored = NamespaceRows.decodeDescriptor(row);
       Fence fence = Fence.find(stored);
       if (fence != null && !fence.equals(Fence.find(admin.getNamespaceDescriptor(namespace)))) {
         NamespaceClient.writeDescriptor(admin, stored, fence);

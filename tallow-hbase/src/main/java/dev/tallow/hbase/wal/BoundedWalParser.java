@@ -53,9 +53,12 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
   /** Stands for a cell that HBase's writer accepts and its parser refuses. It has no valid type. */
   private static final KeyValue REFUSED_CELL = new KeyValue(new byte[1], new byte[1], new byte[0]);
 
-  /** The parser checks these fields last, once it has consumed the cell and checked its lengths. */
+  /**
+   * The parser checks these fields last, once it has consumed the cell and checked its lengths. It
+   * refuses tags of over 32,767 bytes, which the writer accepts.
+   */
   private static final Pattern REFUSED_FIELD =
-      Pattern.compile("^(Timestamp cannot be negative|Invalid type in KeyValue)");
+      Pattern.compile("^(Timestamp cannot be negative|Invalid (type|tags length) in KeyValue)");
 
   private final WalInputStream input;
 
@@ -179,14 +182,16 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
     };
   }
 
-  private void checkCellLength() throws IOException {
+  /** Returns whether the cell is encrypted and has tags. */
+  private boolean checkCellLength() throws IOException {
     if (decryptor != null) {
-      CellLengthChecks.checkEncryptedCell(input, decryptor);
+      return CellLengthChecks.checkEncryptedCell(input, decryptor);
     } else if (hasCompression) {
       CellLengthChecks.checkCompressedCell(input, compressionCtx, valueCompressionType);
     } else {
       CellLengthChecks.checkPlainCell(input);
     }
+    return false;
   }
 
   private final class CheckingDecoder implements Codec.Decoder {
@@ -208,11 +213,16 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
         substitute = PLACEHOLDER;
         return true;
       }
+      boolean hasEncryptedTags = false;
       if (isKnownCodec) {
-        checkCellLength();
+        hasEncryptedTags = checkCellLength();
         input.seek(position);
       }
       try {
+        if (hasEncryptedTags) {
+          substitute = EncryptedCells.readTaggedCell(input, decryptor);
+          return true;
+        }
         return decoder.advance();
       } catch (IllegalArgumentException e) {
         if (!REFUSED_FIELD.matcher(String.valueOf(e.getMessage())).find()) {

@@ -77,7 +77,8 @@ final class CellLengthChecks {
     }
   }
 
-  static void checkEncryptedCell(WalInputStream input, Decryptor decryptor) throws IOException {
+  /** Returns whether the cell has tags. */
+  static boolean checkEncryptedCell(WalInputStream input, Decryptor decryptor) throws IOException {
     int ivLength = decryptor.getIvLength();
     if (readLength(input) != ivLength) {
       throw new IOException("a cell's initialization vector does not have " + ivLength + " bytes");
@@ -90,7 +91,10 @@ final class CellLengthChecks {
     InputStream header =
         decryptor.createDecryptionStream(
             new ByteArrayInputStream(input.readNBytes(MAX_HEADER_BYTES)));
-    requireAtMost(readLength(header) + readLength(header) + readLength(header), ciphertextLength);
+    long keyAndValueLength = readLength(header) + readLength(header);
+    long tagsLength = readLength(header);
+    requireAtMost(keyAndValueLength + tagsLength, ciphertextLength);
+    return tagsLength > 0;
   }
 
   /** Hadoop's block framing is the value's length, then chunks that start with their own. */

@@ -58,7 +58,7 @@ record DeadServerSampler(SourceCluster cluster, ServerRegistry registry) {
     for (LossRecord loss : cluster.control().listLosses(server + ".")) {
       losses.add(cluster.convertLoss(loss));
     }
-    if (cluster.flags().listBacklogged().contains(server)) {
+    if (registry.wasBacklogged(server)) {
       losses.add(createLoss(server, "backlog", "stopped while it could not write to the spool"));
     }
     if (records.hasFormat1Intents()) {

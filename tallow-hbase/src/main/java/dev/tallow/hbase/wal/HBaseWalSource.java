@@ -135,6 +135,11 @@ public final class HBaseWalSource implements WalSource, Closeable {
   }
 
   @Override
+  public boolean isJournal(String server) {
+    return server.equals(JOURNAL_SERVER);
+  }
+
+  @Override
   public Set<String> listTenants() throws IOException {
     return cluster.namespaces().listNamespaces();
   }

@@ -172,6 +172,10 @@ final class JournalReader {
       // A full that listed tables in mid-truncate lacks this one, so it is also defined again.
       case TRUNCATE_TABLE -> List.of(new Operation.TruncateTable(table), convertCreation(record));
       case DROP_TABLE -> List.of(new Operation.DropTable(table));
+      case DEFINE_REGION ->
+          List.of(
+              new Operation.DefineRegion(
+                  table, new KeyRange(record.arguments().get(0), record.arguments().get(1))));
       case INVALIDATE_TABLE -> List.of(new Operation.InvalidateTable(table, getCause(record)));
       case LOSS ->
           record.arguments().stream()

@@ -18,6 +18,7 @@ final class ServerRegistry {
   private static final int LISTINGS_PER_CHANGE = 2;
 
   private final SourceCluster cluster;
+  private final UnlinkedWals unlinkedWals;
   private final Set<String> unsampledServers = ConcurrentHashMap.newKeySet();
   private Set<String> liveServers = Set.of();
   private Set<String> knownServers = new TreeSet<>();
@@ -26,6 +27,13 @@ final class ServerRegistry {
 
   ServerRegistry(SourceCluster cluster) {
     this.cluster = cluster;
+    this.unlinkedWals = new UnlinkedWals(cluster);
+  }
+
+  /** Whether the dead {@code server} had records that it could not store. */
+  boolean wasBacklogged(String server) throws IOException {
+    return cluster.flags().listBacklogged().contains(server)
+        || unlinkedWals.hasUnlinkedEntries(server);
   }
 
   /** Lists the servers that are not retired, from HBase's own directories and from the spool. */

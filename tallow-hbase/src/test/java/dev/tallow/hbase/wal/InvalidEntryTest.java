@@ -12,10 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.apache.hadoop.hbase.ArrayBackedTag;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WAL;
@@ -23,6 +25,7 @@ import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKeyImpl;
 import org.apache.hadoop.hbase.wal.WALProvider;
 import org.apache.hbase.thirdparty.com.google.protobuf.ByteString;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -48,6 +51,13 @@ class InvalidEntryTest {
     return Stream.of(
             new KeyValue(KEY, KEY, KEY, 1, KeyValue.Type.Maximum),
             new KeyValue(KEY, KEY, KEY, -1, KEY),
+            new KeyValue(
+                KEY,
+                KEY,
+                KEY,
+                1,
+                KEY,
+                List.of(new ArrayBackedTag(TagType.ACL_TAG_TYPE, new byte[35_000]))),
             new KeyValue(KEY, WALEdit.METAFAMILY, WALEdit.BULK_LOAD, 1, KEY),
             new KeyValue(KEY, WALEdit.METAFAMILY, WALEdit.BULK_LOAD, 1, illegalFamilyLoad))
         .flatMap(
@@ -84,6 +94,29 @@ class InvalidEntryTest {
     WalSource.Read resumed = readStream(cluster, ends.get(0), ends.get(1));
     assertThat(resumed.entries()).extracting(WalEntry::tenant).containsExactly("other");
     assertThat(resumed.losses()).isEmpty();
+  }
+
+  @Test
+  void taggedCellOfAnEncryptedWalIsValid() throws IOException {
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.ENCRYPTED);
+    KeyValue cell =
+        new KeyValue(
+            KEY,
+            KEY,
+            KEY,
+            1,
+            KEY,
+            List.of(new ArrayBackedTag(TagType.TTL_TAG_TYPE, Bytes.toBytes(60_000L))));
+    WalPosition end;
+    try (WALProvider.Writer writer = wal.createWriter()) {
+      end = appendEntry(writer, TABLE, cell);
+    }
+
+    try (WalFileReader reader = wal.openReader(0)) {
+      assertThat(reader.readEntry(end.offset()).getEdit().getCells())
+          .extracting(decoded -> ((KeyValue) decoded).getBuffer())
+          .containsExactly(cell.getBuffer());
+    }
   }
 
   private static WalSource.Read readStream(SourceCluster cluster, WalPosition from, WalPosition end)

@@ -14,6 +14,8 @@ import org.apache.hadoop.hbase.HConstants;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WalChainTest {
   private static final String SERVER = "host,1,2";
@@ -45,6 +47,22 @@ class WalChainTest {
         new DeadServerSampler(cluster, new ServerRegistry(cluster))
             .takeSample(SERVER, new RegionEpochs(cluster.control().getServer(SERVER)));
     assertThat(sample.ends().get(STREAM).file()).isEqualTo(getFile(30).toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void unlinkedFileOfADeadServerIsALossIfItHasAnEntry(int entryCount) throws IOException {
+    LocalWal wal = new LocalWal(directory, LocalWal.Encoding.PLAIN);
+    wal.writeEntries(entryCount, 1, 1);
+    cluster = wal.openCluster();
+    Files.createDirectories(directory.resolve("data/a"));
+    createLinks(Long.toString(LocalWal.FILE.number() - 1));
+
+    WalSource.Sample sample =
+        new DeadServerSampler(cluster, new ServerRegistry(cluster))
+            .takeSample(SERVER, new RegionEpochs(cluster.control().getServer(SERVER)));
+
+    assertThat(sample.losses()).hasSize(entryCount).allMatch(loss -> loss.tenants().contains("a"));
   }
 
   @Test

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +27,13 @@ import org.jspecify.annotations.Nullable;
  * One site's record of changes. A request is recorded before it is executed, and again with its
  * outcome, so a crash can hide an outcome but never a change. Tallow deletes no record.
  *
- * @param overflow keeps the entries of requests about restores while {@code storage} refuses them
+ * @param overflow keeps the entries of requests about restores and promotions while {@code storage}
+ *     refuses them
  */
 public record AuditLog(Storage storage, @Nullable ObjectStore overflow) {
   private static final String OVERFLOW_DIRECTORY = "audit";
-  private static final String OVERFLOW_REQUEST_PREFIX = "POST /v1/restores";
+  private static final Pattern OVERFLOW_REQUEST =
+      Pattern.compile("POST /v1/(restores|tenants/[^/]+/standby/promote)");
 
   private static final String DIRECTORY = "access/audit";
   private static final String OUTCOME_SUFFIX = ".outcome";
@@ -71,7 +74,7 @@ public record AuditLog(Storage storage, @Nullable ObjectStore overflow) {
       storage.objects().create(name, content);
       return name;
     } catch (IOException e) {
-      if (overflow == null || !entry.request().startsWith(OVERFLOW_REQUEST_PREFIX)) {
+      if (overflow == null || !OVERFLOW_REQUEST.matcher(entry.request()).lookingAt()) {
         throw e;
       }
       String overflowName = OVERFLOW_DIRECTORY + "/" + name.replace('/', '+');

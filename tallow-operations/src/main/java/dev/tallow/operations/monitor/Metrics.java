@@ -112,7 +112,7 @@ public final class Metrics {
     gauges.add(
         "needs_rebaseline",
         "Whether log was lost and no baseline repairs it yet.",
-        tenant -> toNumber(tenant.needsRebaseline()));
+        tenant -> toNumber(tenant.needsRebaseline() || tenant.backfillLost()));
     gauges.add(
         "suspect_backups",
         "Backups of a chain that a full or a drill disproved.",

@@ -17,6 +17,7 @@ import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Disproof;
+import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Suspects;
@@ -166,7 +167,8 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           describeSuspicion(state),
           state.controls(),
           PendingBackfill.of(state),
-          baseline);
+          baseline,
+          Chains.findLiveChain(state).filter(NetSegments::hasLoss).isPresent());
     }
 
     private static RemoteTenant.@Nullable Suspicion describeSuspicion(CatalogState state) {

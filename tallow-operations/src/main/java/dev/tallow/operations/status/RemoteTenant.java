@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param usage rates over the last hour of log
  * @param backfill null unless cuts await backfill
  * @param baseline null unless the recovery point awaits a running full
+ * @param backfillLost whether the live chain has lost backfill, and awaits a baseline for that
  * @param suspicion null unless the repository holds a disproved chain
  */
 public record RemoteTenant(
@@ -39,7 +40,8 @@ public record RemoteTenant(
     @Nullable Suspicion suspicion,
     Controls controls,
     @Nullable PendingBackfill backfill,
-    @Nullable FullProgress baseline)
+    @Nullable FullProgress baseline,
+    boolean backfillLost)
     implements TenantReport {
 
   /** A stored report may lack {@code controls}. */
@@ -183,6 +185,7 @@ public record RemoteTenant(
         suspicion,
         newControls,
         backfill,
-        baseline);
+        baseline,
+        backfillLost);
   }
 }

@@ -65,7 +65,7 @@ record StandbyView(
         hasCopy()
             && lag.toMillis() <= maxLagMillis
             && (backup.state() != State.HEALTHY
-                || now - standby.watermark().time() <= target.toMillis());
+                || now - standby.watermark().time() <= Math.min(maxLagMillis, target.toMillis()));
     boolean isFollowing = standby.phase() == StandbyState.Phase.FOLLOWING && !isLoadingTable();
     // A table that awaits its full holds the sync point too.
     if (isFollowing && (isCurrent || backup.state() == State.BASELINING)) {

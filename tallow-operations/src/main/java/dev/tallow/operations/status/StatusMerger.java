@@ -87,6 +87,7 @@ public final class StatusMerger {
               name,
               queue,
               catalog,
+              source != null && !queues.containsKey(name),
               remote != null,
               remote != null && now - remote.lastReceivedAt() <= maxLagMillis,
               link,

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param source null if the source is unreachable or does not know the tenant; likewise {@code
  *     remote}
+ * @param unknownAtSource whether the source answered, and has no queue of this name
  * @param remoteReceiving whether any tenant's log has advanced within {@code maxLagMillis}
  * @param maxLagMillis the greatest lag of a working pipeline, and the time without progress after
  *     which a consumer is stalled
@@ -32,6 +33,7 @@ record TenantView(
     String name,
     @Nullable SourceTenant source,
     @Nullable RemoteTenant remote,
+    boolean unknownAtSource,
     boolean remoteReachable,
     boolean remoteReceiving,
     LinkStatus link,
@@ -313,6 +315,13 @@ record TenantView(
 
   /** A tenant is only queued while log arrives, and the link is full or has other backlogs. */
   private Diagnosis diagnoseStall() {
+    if (unknownAtSource) {
+      return new Diagnosis(
+          State.STALLED,
+          "no new log has arrived, and the source has no record of the tenant",
+          "if the source has lost the namespace, run 'tallow restore %1$s --latest --site source --to-namespace %1$s --keep-ttl' or 'tallow standby promote %1$s'; otherwise check the agents"
+              .formatted(name));
+    }
     LinkStatus.Backlog backlog = link.backlogs().get(name);
     long queuedBytes =
         backlog != null ? backlog.bytes() : source != null ? source.retainedBytes() : 0;

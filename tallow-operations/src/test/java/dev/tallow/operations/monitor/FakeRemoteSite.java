@@ -37,7 +37,8 @@ final class FakeRemoteSite implements SiteReader<RemoteReport> {
             null,
             Controls.NONE,
             null,
-            null);
+            null,
+            false);
     report = new RemoteReport(newLink(true), 0, List.of(), List.of(), List.of(tenant));
   }
 

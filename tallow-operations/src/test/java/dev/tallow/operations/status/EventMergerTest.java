@@ -104,7 +104,8 @@ class EventMergerTest {
         null,
         Controls.NONE,
         null,
-        null);
+        null,
+        false);
   }
 
   @Test

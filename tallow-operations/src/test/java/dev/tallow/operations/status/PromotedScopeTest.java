@@ -42,7 +42,8 @@ class PromotedScopeTest {
             null,
             controls,
             null,
-            null);
+            null,
+            false);
     LinkStatus link = new LinkStatus(true, 0, 0, Map.of(), Map.of(), null);
     return new TenantScope(TENANT)
         .restrictRemote(

@@ -8,12 +8,16 @@ import dev.tallow.common.model.Event;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.Superseded;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.operations.monitor.Metrics;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -83,17 +87,7 @@ class RemoteReporterTest {
 
   @Test
   void standbyWithoutProgressForTwoMinutesIsAProblem() throws Exception {
-    TenantCatalog catalog = repository.open(TENANT);
-    String fullId = catalog.startFull(Backup.Reason.OPERATOR, false).id();
-    long logFrom = catalog.refresh().logEnd();
-    catalog.appendSegments(List.of(Segment.ofIdle(logFrom, time.addAndGet(1_000))), 0);
-    FullManifest manifest =
-        new FullManifest(logFrom, time.get(), NamespaceSettings.DEFAULT, List.of());
-    storage
-        .objects()
-        .create(
-            catalog.getFullDirectory(fullId) + "/manifest", storage.documents().encode(manifest));
-    catalog.storeFull(fullId, new Backup.Stored("manifest", logFrom, time.get()), 1, 1);
+    completeFull();
     RemoteReporter reporter = createReporter();
     reporter.publish(new Membership("owner", List.of("owner")));
 
@@ -123,5 +117,45 @@ class RemoteReporterTest {
     Gap gap = new Gap(Gap.Cause.CAP_BREACH, "cap reached");
     catalog.appendSegments(
         List.of(Segment.ofGap(catalog.refresh().logEnd(), time.addAndGet(1_000), gap)), 0);
+  }
+
+  @Test
+  void lostBackfillSetsTheRebaselineMetricUntilTheNextFull() throws Exception {
+    completeFull();
+    Segment net =
+        new Segment(
+                time.get(),
+                time.addAndGet(1_000),
+                List.of(),
+                List.of(new TimedOperation(time.get(), new Operation.DropTable("t"))),
+                null)
+            .withSuperseded(
+                new Superseded(
+                    0, List.of(), new Gap(Gap.Cause.CAP_BREACH, "evicted"), List.of(), false));
+    repository.open(TENANT).appendSegments(List.of(net), 0);
+    String metric = "tallow_tenant_needs_rebaseline{site=\"remote\",tenant=\"acme\"} ";
+    assertThat(formatMetrics()).contains(metric + 1);
+
+    completeFull();
+    assertThat(formatMetrics()).contains(metric + 0);
+  }
+
+  private String formatMetrics() throws Exception {
+    return Metrics.formatRemote(
+        createReporter().readReport(null), new Settings(Map.of()), time.get());
+  }
+
+  private void completeFull() throws IOException {
+    TenantCatalog catalog = repository.open(TENANT);
+    String fullId = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    long logFrom = catalog.refresh().logEnd();
+    catalog.appendSegments(List.of(Segment.ofIdle(logFrom, time.addAndGet(1_000))), 0);
+    FullManifest manifest =
+        new FullManifest(logFrom, time.get(), NamespaceSettings.DEFAULT, List.of());
+    storage
+        .objects()
+        .create(
+            catalog.getFullDirectory(fullId) + "/manifest", storage.documents().encode(manifest));
+    catalog.storeFull(fullId, new Backup.Stored("manifest", logFrom, time.get()), 1, 1);
   }
 }

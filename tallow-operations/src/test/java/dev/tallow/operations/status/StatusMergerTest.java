@@ -426,7 +426,8 @@ class StatusMergerTest {
         null,
         controls,
         null,
-        null);
+        null,
+        false);
   }
 
   /** Returns a catalog whose log is current, and whose recovery point is not. */
@@ -447,6 +448,35 @@ class StatusMergerTest {
         null,
         Controls.NONE,
         backfill,
-        baseline);
+        baseline,
+        false);
+  }
+
+  @Test
+  void syncPointBeyondTheLagLimitIsNotHealthy() {
+    Map.of(NOW - 52_000, State.HEALTHY, NOW - 53_000, State.CATCHING_UP)
+        .forEach(
+            (syncPoint, expectedState) -> {
+              RemoteTenant.Standby standby =
+                  new RemoteTenant.Standby(
+                      StandbyState.Phase.FOLLOWING,
+                      new Position(syncPoint, RECENT),
+                      0,
+                      null,
+                      null,
+                      RECENT);
+              Status status =
+                  merge(
+                      newSource(true, newQueue("acme", null)),
+                      newCatalog("acme", NOW - 30_000, RECENT, standby));
+              assertThat(status.tenants().get(0).state()).isEqualTo(expectedState);
+            });
+  }
+
+  @Test
+  void stallOfATenantThatTheSourceLostNamesTheRemedy() {
+    Status status = merge(newSource(true), newCatalog("acme", OLD, OLD, null));
+
+    assertThat(status.tenants().get(0).nextStep()).contains("tallow restore acme --latest");
   }
 }

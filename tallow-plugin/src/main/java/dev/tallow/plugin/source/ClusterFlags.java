@@ -18,11 +18,19 @@ public final class ClusterFlags {
   /** A connection with this attribute may drop only replaceable tables, and may load them. */
   public static final String REPLACER_ATTRIBUTE = "tallow.failback";
 
+  /**
+   * The connection attribute {@code FENCE:TIME} of one attempt to replace a namespace's tables. Its
+   * DDL is refused once {@link FinishedFailbacks} records the attempt's end.
+   */
+  public static final String ATTEMPT_ATTRIBUTE = "tallow.failback.attempt";
+
   private static final String DISABLED = "disabled";
   private static final String BORROWED = "borrowed";
   private static final String FENCES = "fences";
   private static final String REPLACEABLE = "replaceable/";
 
+  private static final String BYPASSED = "bypassed/";
+  private static final String BYPASS_COUNTS = "bypass-counts/";
   private static final String REVOKED_TOKENS = "revoked-tokens";
   private static final String SELECTION = "selection.";
 
@@ -72,6 +80,25 @@ public final class ClusterFlags {
   /** Allows or forbids a failback to drop the namespace's tables. */
   public void setReplaceable(String namespace, boolean replaceable) throws IOException {
     setMarker(REPLACEABLE + namespace, replaceable);
+  }
+
+  /** Must precede each change of a fenced namespace that the kill switch admits. */
+  public void markFenceBypassed(String namespace) throws IOException {
+    setMarker(BYPASSED + namespace, true);
+  }
+
+  public boolean isFenceBypassed(String namespace) throws IOException {
+    return records.exists(BYPASSED + namespace);
+  }
+
+  /** Removes the marker of {@link #markFenceBypassed}, and returns how many were ever removed. */
+  public long clearFenceBypass(String namespace) throws IOException {
+    String counter = BYPASS_COUNTS + namespace;
+    if (isFenceBypassed(namespace)) {
+      records.writeNumber(counter, records.readNumber(counter) + 1);
+      setMarker(BYPASSED + namespace, false);
+    }
+    return records.readNumber(counter);
   }
 
   public Set<String> listRevokedTokens() throws IOException {

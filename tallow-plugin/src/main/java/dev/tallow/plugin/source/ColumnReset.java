@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.apache.hadoop.hbase.Cell;
@@ -15,12 +16,12 @@ import org.apache.hadoop.hbase.PrivateCellUtil;
 import org.apache.hadoop.hbase.Tag;
 import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.TagUtil;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.ipc.RpcCall;
 import org.apache.hadoop.hbase.ipc.RpcServer;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
 
@@ -33,7 +34,6 @@ import org.apache.hadoop.hbase.wal.WALKey;
 public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell> survivors) {
   private static final String ATTRIBUTE = "tallow.resets";
   static final int MAX_ATTRIBUTE_BYTES = 64 << 20;
-  private static final int MIN_PAGE_SIZE = 16;
 
   /** Returns the resets that belong to a WAL entry. */
   public static List<ColumnReset> readFrom(WALKey key) throws IOException {
@@ -91,7 +91,7 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
   /** Reads the columns that the version deletes among {@code cells} concern. */
   static void readColumns(List<Cell> cells, HRegion region, Consumer consumer) throws IOException {
     TableDescriptor table = region.getTableDescriptor();
-    Map<KeyValue, Integer> deleteCounts = new TreeMap<>(region.getCellComparator());
+    NavigableMap<KeyValue, Integer> deleteCounts = new TreeMap<>(region.getCellComparator());
     for (Cell cell : cells) {
       if (isVersionDelete(cell)
           && !table.getColumnFamily(CellUtil.cloneFamily(cell)).isNewVersionBehavior()) {
@@ -107,8 +107,14 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
         }
       }
     }
-    for (Map.Entry<KeyValue, Integer> column : deleteCounts.entrySet()) {
-      consumer.accept(readColumn(region, column.getKey(), column.getValue()));
+    while (!deleteCounts.isEmpty()) {
+      HStore store = region.getStore(CellUtil.cloneFamily(deleteCounts.firstKey()));
+      try (StoredRow row = new StoredRow(store, deleteCounts.firstKey())) {
+        while (!deleteCounts.isEmpty() && row.containsColumn(deleteCounts.firstKey())) {
+          Map.Entry<KeyValue, Integer> column = deleteCounts.pollFirstEntry();
+          consumer.accept(readColumn(store, row, column.getKey(), column.getValue()));
+        }
+      }
     }
   }
 
@@ -132,34 +138,16 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
     }
   }
 
-  private static ColumnReset readColumn(HRegion region, Cell column, int deleteCount)
+  private static ColumnReset readColumn(HStore store, StoredRow row, Cell column, int deleteCount)
       throws IOException {
-    byte[] row = CellUtil.cloneRow(column);
-    byte[] family = CellUtil.cloneFamily(column);
     byte[] qualifier = CellUtil.cloneQualifier(column);
-    ColumnFamilyDescriptor descriptor = region.getTableDescriptor().getColumnFamily(family);
-    int maxVersions = descriptor.getMaxVersions();
-    int minVersions = descriptor.getMinVersions();
-    List<Cell> survivors = new ArrayList<>();
-    // A read returns at most maxVersions cells, or minVersions expired ones, in its time range.
-    long endTimestamp = Long.MAX_VALUE;
-    long byteCount = 0;
-    while (survivors.size() < (long) maxVersions + deleteCount) {
-      Get get = new Get(row).addColumn(family, qualifier).readAllVersions();
-      int pageSize = Math.max(MIN_PAGE_SIZE, survivors.size());
-      get.setMaxResultsPerColumnFamily(pageSize);
-      List<Cell> versions = readCells(region, get.setTimeRange(0, endTimestamp));
-      survivors.addAll(versions);
-      byteCount += versions.stream().mapToLong(Cell::getSerializedSize).sum();
-      if (byteCount > MAX_ATTRIBUTE_BYTES) {
-        throw new IOException("one column's versions exceed " + MAX_ATTRIBUTE_BYTES + " bytes");
-      }
-      if (versions.size() < Math.min(pageSize, minVersions > 0 ? minVersions : maxVersions)) {
-        break;
-      }
-      endTimestamp = versions.get(versions.size() - 1).getTimestamp();
-    }
-    return new ColumnReset(row, family, qualifier, survivors);
+    // A cell's own TTL can later uncover versions below those that the deletes leave visible.
+    long maxCount = 2L * store.getScanInfo().getMaxVersions() + deleteCount - 1;
+    return new ColumnReset(
+        CellUtil.cloneRow(column),
+        CellUtil.cloneFamily(column),
+        qualifier,
+        row.readVersions(qualifier, maxCount, MAX_ATTRIBUTE_BYTES));
   }
 
   private void write(DataOutputStream output) throws IOException {

@@ -10,6 +10,7 @@ import org.apache.hadoop.hbase.util.CommonFSUtils;
  */
 public final class FinishedFailbacks {
   private static final String REPLACED = "replaced/";
+  private static final String SUPERSEDED = "superseded/";
 
   private final RecordDirectory records;
 
@@ -26,6 +27,15 @@ public final class FinishedFailbacks {
   /** Records that this source's tables were replaced for the branch of {@code fence}. */
   public void recordReplacement(String fence) throws IOException {
     records.createMarker(REPLACED + fence);
+  }
+
+  /** Ends the attempts for {@code fence} that began by {@code time}. */
+  public void endAttempts(String fence, long time) throws IOException {
+    records.writeNumber(SUPERSEDED + fence, time, time);
+  }
+
+  boolean hasAttemptEnded(String fence, long time) throws IOException {
+    return readFailbackTime(fence) != 0 || time <= records.readNumber(SUPERSEDED + fence);
   }
 
   public boolean hasReplacement(String fence) throws IOException {

@@ -6,12 +6,12 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 
-/** The markers of holds and releases under the remote HBase's root directory. */
+/** The markers of holds, releases or fulls under the remote HBase's root directory. */
 public class HoldMarkers {
   private final RecordDirectory records;
 
-  public HoldMarkers(Configuration configuration) throws IOException {
-    Path root = new Path(CommonFSUtils.getRootDir(configuration), ".tallow/holds");
+  public HoldMarkers(Configuration configuration, String directory) throws IOException {
+    Path root = new Path(CommonFSUtils.getRootDir(configuration), ".tallow/" + directory);
     this.records = new RecordDirectory(root, configuration);
   }
 

@@ -39,6 +39,8 @@ public record JournalRecord(
     /** Arguments: as for {@link #CREATE_TABLE}. */
     TRUNCATE_TABLE,
     DROP_TABLE,
+    /** Arguments: the start and end key of a merged region, or of a split's second daughter. */
+    DEFINE_REGION,
     /**
      * Arguments: the cause; optionally a generation below which a range's regions have closed, and
      * the range.

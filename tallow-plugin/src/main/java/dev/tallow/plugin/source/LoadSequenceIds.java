@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.PrivateField;
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.lang.reflect.Field;
 import java.util.ArrayList;
@@ -66,8 +67,7 @@ final class LoadSequenceIds {
     long newestId =
         request.getFiles().stream().mapToLong(StoreFile::getMaxSequenceId).max().orElse(bound);
     if (newestId < bound && PurgeRecorder.computePurgeLimit(store, request) >= bound) {
-      Field field = HStoreFile.class.getDeclaredField("sequenceid");
-      field.setAccessible(true);
+      Field field = PrivateField.FILE_SEQUENCE_ID.getField();
       // The files of one load share an id, and their order decides between equal keys. Raising all
       // of them, from the last in the store's order, keeps that order for concurrent reads too.
       List<StoreFile> files = new ArrayList<>(request.getFiles());

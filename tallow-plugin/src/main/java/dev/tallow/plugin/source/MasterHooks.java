@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.PrivateField;
 import dev.tallow.plugin.QuotasAndGrants;
 import dev.tallow.plugin.source.JournalRecord.Kind;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -20,7 +20,6 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableState;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessorEnvironment;
-import org.apache.hadoop.hbase.coprocessor.MasterObserver;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.AbstractStateMachineTableProcedure;
@@ -44,7 +43,7 @@ import org.jspecify.annotations.Nullable;
  * Writes DDL to the journal. Table operations use procedure-level hooks, which HBase runs after its
  * own validation and runs again after a crash.
  */
-final class MasterHooks implements MasterObserver {
+final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks {
   private static final long DIRECTORY_TIMEOUT_MILLIS = 10_000;
 
   private final MasterServices master;
@@ -52,6 +51,11 @@ final class MasterHooks implements MasterObserver {
 
   MasterHooks(MasterServices master) {
     this.master = master;
+  }
+
+  @Override
+  public MasterServices getMaster() {
+    return master;
   }
 
   /** Namespace hooks are not persisted, so a previous master may have skipped some. */
@@ -71,7 +75,9 @@ final class MasterHooks implements MasterObserver {
 
   @Override
   public void preCreateNamespace(
-      ObserverContext<MasterCoprocessorEnvironment> context, NamespaceDescriptor namespace) {
+      ObserverContext<MasterCoprocessorEnvironment> context, NamespaceDescriptor namespace)
+      throws IOException {
+    ReplacementGuard.checkAttempt(master);
     runHook(namespace.getName(), () -> recordDropIfMissing(namespace.getName()));
   }
 
@@ -198,30 +204,14 @@ final class MasterHooks implements MasterObserver {
   @Override
   public void preDisableTable(
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) throws IOException {
-    checkReplacer(table);
+    ReplacementGuard.checkDrop(master, table);
   }
 
   @Override
   public void preDeleteTable(ObserverContext<MasterCoprocessorEnvironment> context, TableName table)
       throws IOException {
-    checkReplacer(table);
+    ReplacementGuard.checkDrop(master, table);
     SettingsRecorder.saveSettings(master, table.getNamespaceAsString());
-  }
-
-  /** Keeps an agent that was paused during a failback from dropping the new tables. */
-  private void checkReplacer(TableName table) throws IOException {
-    boolean refused;
-    try {
-      refused =
-          ClusterFlags.isReplacerCall()
-              && !new ClusterFlags(master.getConfiguration())
-                  .isReplaceable(table.getNamespaceAsString());
-    } catch (RuntimeException | Error e) {
-      throw new IOException("cannot tell whether a failback is replacing table " + table, e);
-    }
-    if (refused) {
-      throw new DoNotRetryIOException("no failback is replacing table " + table);
-    }
   }
 
   @Override
@@ -249,10 +239,13 @@ final class MasterHooks implements MasterObserver {
     runHook(
         table,
         () -> {
+          Procedure<?> procedure = listProcedures(TruncateTableProcedure.class, table).get(0);
           List<byte[]> arguments =
               describeTable(
                   master.getTableDescriptors().get(table),
-                  master.getAssignmentManager().getRegionStates().getRegionsOfTable(table));
+                  PrivateField.TRUNCATION_PRESERVES_SPLITS.getField().getBoolean(procedure)
+                      ? master.getAssignmentManager().getRegionStates().getRegionsOfTable(table)
+                      : List.of());
           getJournal()
               .beginGeneration(
                   getIntent(TruncateTableProcedure.class, table), Kind.TRUNCATE_TABLE, arguments);
@@ -265,6 +258,8 @@ final class MasterHooks implements MasterObserver {
     postCompletedEnableTableAction(context, table);
     completeIntent(TruncateTableProcedure.class, table);
     runHook(table, () -> getJournal().clearRaises(table));
+    // A standby creates the table again, which deletes its grants.
+    redefineGrants(table);
   }
 
   @Override
@@ -317,11 +312,21 @@ final class MasterHooks implements MasterObserver {
   }
 
   @Override
+  public void postSnapshot(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      SnapshotDescription snapshot,
+      TableDescriptor table) {
+    UnlinkableSnapshot.observeProcedure(master, snapshot);
+  }
+
+  @Override
   public void preRestoreSnapshot(
       ObserverContext<MasterCoprocessorEnvironment> context,
       SnapshotDescription snapshot,
-      TableDescriptor descriptor) {
+      TableDescriptor descriptor)
+      throws IOException {
     TableName table = descriptor.getTableName();
+    ReplacementGuard.checkDefinition(master, table);
     String cause = "snapshot " + snapshot.getName() + " was restored";
     runHook(
         table,
@@ -468,6 +473,7 @@ final class MasterHooks implements MasterObserver {
     return namespace.equals(NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR);
   }
 
+  @Override
   synchronized MasterJournal getJournal() {
     if (journal == null) {
       try {

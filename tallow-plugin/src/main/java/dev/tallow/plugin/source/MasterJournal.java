@@ -25,7 +25,7 @@ import org.apache.hadoop.hbase.util.Bytes;
 
 /** The active master's journal of operations. Its state belongs to the writer's thread. */
 final class MasterJournal {
-  private static final String PROCESS_PREFIX = "master,";
+  static final String PROCESS_PREFIX = "master,";
 
   /** How long a snapshot restore may take from its RPC hook to its procedure's submission. */
   private static final long SUBMISSION_TIMEOUT_MILLIS = 60_000;
@@ -35,6 +35,7 @@ final class MasterJournal {
   private final MasterServices master;
   private final MasterFence fence;
   private final RecordWriter writer;
+  private final JournalWriter journal;
   private final NamespaceDirectories directories;
   private final StaleRegions staleRegions;
   private final Set<DdlIntent> intents = new HashSet<>();
@@ -47,6 +48,10 @@ final class MasterJournal {
   private long lastNumber;
 
   MasterJournal(MasterServices master) throws IOException {
+    this(master, new BacklogFlags.InZooKeeper(master.getZooKeeper()));
+  }
+
+  MasterJournal(MasterServices master, BacklogFlags backlogFlags) throws IOException {
     this.master = master;
     this.staleRegions = new StaleRegions(master);
     String process = PROCESS_PREFIX + master.getServerName();
@@ -55,13 +60,14 @@ final class MasterJournal {
         new RecordWriter(
             master.getConfiguration(),
             process,
-            cause -> createLossWrite("", cause),
+            cause -> control -> appendLoss(control.getJournal(), "", cause),
             this::repairJournal,
             fence);
     this.directories = new NamespaceDirectories(master.getConfiguration());
     boolean loadedLate = master.isInitialized();
     boolean hasCounter =
         new ClusterFlags(master.getConfiguration()).listWriters().contains(process);
+    this.journal = new JournalWriter(writer, fence, backlogFlags, process);
     writer.write(control -> recover(control, process, loadedLate && !hasCounter));
   }
 
@@ -88,13 +94,13 @@ final class MasterJournal {
   /** Records an operation that needs no intent. */
   void append(Kind kind, TableName table, byte[]... arguments) {
     JournalRecord record = createRecord(kind, table, 0, List.of(arguments));
-    writer.write(control -> appendFile(control.getJournal(), List.of(record)));
+    journal.write(control -> appendFile(control.getJournal(), List.of(record)));
   }
 
   /** Records an operation under an intent, without replacing the table's regions. */
   private void begin(DdlIntent intent, Kind kind, byte[] argument) {
     JournalRecord record = createRecord(kind, intent.table(), 0, List.of(argument));
-    writer.write(
+    journal.write(
         control -> {
           addIntent(control.getJournal(), intent);
           appendFile(control.getJournal(), List.of(record));
@@ -117,7 +123,7 @@ final class MasterJournal {
 
   /** Repeats an invalidation after the last writes that {@code region} took before it. */
   void repeatInvalidation(DdlIntent intent, String cause, RegionInfo region) {
-    writer.write(
+    journal.write(
         control -> {
           for (long generation : generations.getOrDefault(intent, List.of())) {
             List<byte[]> arguments =
@@ -150,7 +156,7 @@ final class MasterJournal {
     if (change.invalidation() != null) {
       begin(intent, Kind.INVALIDATE_TABLE, Bytes.toBytes(change.invalidation()));
       Set<String> openings = staleRegions.listOpenings(table);
-      writer.write(control -> staleRegions.addOpenings(control.getRecords(), intent, openings));
+      journal.write(control -> staleRegions.addOpenings(control.getRecords(), intent, openings));
     }
     byte[] descriptor = TableDescriptorBuilder.toByteArray(current);
     boolean addsFamily =
@@ -179,14 +185,14 @@ final class MasterJournal {
             : intent.procedureId();
     for (RegionInfo region : regions) {
       for (PendingRaises.Raise raise : change.listRaises(region.getEncodedName(), procedureId)) {
-        writer.write(control -> control.getPendingRaises(table).addRaise(raise));
+        journal.write(control -> control.getPendingRaises(table).addRaise(raise));
       }
     }
   }
 
   /** Deletes the pending raises of a table whose regions no longer exist. */
   void clearRaises(TableName table) {
-    writer.write(control -> control.getPendingRaises(table).clear());
+    journal.write(control -> control.getPendingRaises(table).clear());
   }
 
   private interface RecordFactory {
@@ -205,7 +211,7 @@ final class MasterJournal {
       submissionDeadlines.put(table, now + SUBMISSION_TIMEOUT_MILLIS);
     }
     boolean durable =
-        writer.write(
+        journal.write(
             control -> {
               JournalFiles files = control.getJournal();
               if (!intents.contains(intent)) {
@@ -227,7 +233,7 @@ final class MasterJournal {
   }
 
   void complete(DdlIntent intent) {
-    writer.write(control -> removeIntent(control, intent));
+    journal.write(control -> removeIntent(control, intent));
   }
 
   void defineNamespaces(List<NamespaceDescriptor> namespaces) {
@@ -240,7 +246,7 @@ final class MasterJournal {
               (key, value) -> properties.addAll(List.of(Bytes.toBytes(key), Bytes.toBytes(value))));
       records.add(createTenantRecord(Kind.DEFINE_NAMESPACE, namespace.getName(), properties));
     }
-    writer.write(
+    journal.write(
         control -> {
           for (NamespaceDescriptor namespace : namespaces) {
             control
@@ -255,7 +261,7 @@ final class MasterJournal {
 
   /** Records the drop of a namespace that does not exist, unless the journal has it. */
   void dropNamespace(String namespace) {
-    writer.write(
+    journal.write(
         control -> {
           if (control.getJournal().hasNamespace(namespace)) {
             appendDrop(control.getJournal(), namespace);
@@ -265,7 +271,7 @@ final class MasterJournal {
 
   /** Records the drops that a previous master did not. */
   void dropMissingNamespaces(Predicate<String> isMissing) {
-    writer.write(
+    journal.write(
         control -> {
           for (String namespace : control.getJournal().listNamespaces()) {
             if (isMissing.test(namespace)) {
@@ -276,7 +282,7 @@ final class MasterJournal {
   }
 
   void recordLoss(String tenant, String cause) {
-    writer.write(createLossWrite(tenant, cause));
+    journal.write(control -> appendLoss(control.getJournal(), tenant, cause));
   }
 
   ServerSample takeSample(SampleService.Purpose purpose) throws IOException {
@@ -436,12 +442,7 @@ final class MasterJournal {
         flags.getCounter(previous).delete();
       }
     }
-    for (String previous : flags.listBacklogged()) {
-      if (previous.startsWith(PROCESS_PREFIX) && !previous.equals(process)) {
-        appendLoss(files, "", previous + " stopped with operations missing from the journal");
-        flags.clearBacklogged(previous);
-      }
-    }
+    journal.reportBackloggedPredecessors(flags, cause -> appendLoss(files, "", cause));
   }
 
   private static String describeMissingPlugin(String master) {
@@ -459,10 +460,6 @@ final class MasterJournal {
     intents.remove(intent);
     generations.remove(intent);
     markerDeadlines.remove(intent);
-  }
-
-  private RecordWriter.Write createLossWrite(String tenant, String cause) {
-    return control -> appendLoss(control.getJournal(), tenant, cause);
   }
 
   private void appendLoss(JournalFiles files, String tenant, String cause) throws IOException {

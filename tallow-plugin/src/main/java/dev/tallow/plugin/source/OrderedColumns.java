@@ -12,26 +12,19 @@ import java.util.stream.Stream;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.hbase.KeyValue;
-import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.PrivateCellUtil;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.mob.MobCell;
-import org.apache.hadoop.hbase.mob.MobUtils;
-import org.apache.hadoop.hbase.regionserver.HMobStore;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.KeyValueHeap;
-import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.querymatcher.ScanQueryMatcher;
 import org.apache.hadoop.hbase.regionserver.querymatcher.ScanQueryMatcher.MatchCode;
 import org.apache.hadoop.hbase.regionserver.querymatcher.UserScanQueryMatcher;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.util.CollectionBackedScanner;
 import org.apache.hadoop.hbase.wal.WALEdit;
 
 /**
@@ -135,14 +128,14 @@ final class OrderedColumns {
     for (Cell cell : edit.getCells()) {
       if (isOrdered(cell)) {
         cellsByStoreRow
-            .computeIfAbsent(createFirstKey(cell, new byte[0]), key -> new ArrayList<>())
+            .computeIfAbsent(StoredRow.createFirstKey(cell, new byte[0]), key -> new ArrayList<>())
             .add(cell);
       }
     }
     for (Map.Entry<Cell, List<Cell>> entry : cellsByStoreRow.entrySet()) {
       if (entry.getValue().stream().anyMatch(this::needsReset)) {
         HStore store = region.getStore(CellUtil.cloneFamily(entry.getKey()));
-        try (KeyValueHeap heap = openRow(store, entry.getKey(), entry.getValue())) {
+        try (KeyValueHeap heap = StoredRow.openHeap(store, entry.getKey(), entry.getValue())) {
           for (var column : matchRow(store, heap, entry.getValue()).entrySet()) {
             resets.add(
                 new ColumnReset(
@@ -153,31 +146,6 @@ final class OrderedColumns {
           }
         }
       }
-    }
-  }
-
-  /** A raw scan would omit overwritten puts, which HBase counts. */
-  private static KeyValueHeap openRow(HStore store, Cell firstKey, List<Cell> written)
-      throws IOException {
-    TreeSet<Cell> pending = new TreeSet<>(store.getComparator());
-    // Among equal keys, the edit's last cell wins.
-    for (int index = written.size() - 1; index >= 0; index--) {
-      KeyValue copy = KeyValueUtil.copyToNewKeyValue(written.get(index));
-      copy.setSequenceId(Long.MAX_VALUE - 1);
-      pending.add(copy);
-    }
-    byte[] row = CellUtil.cloneRow(firstKey);
-    List<KeyValueScanner> scanners =
-        store.getScanners(true, true, false, null, row, true, row, true, Long.MAX_VALUE, false);
-    try {
-      scanners.add(new CollectionBackedScanner(pending, store.getComparator()));
-      for (KeyValueScanner scanner : scanners) {
-        scanner.seek(firstKey);
-      }
-      return new KeyValueHeap(scanners, store.getComparator());
-    } catch (IOException | RuntimeException e) {
-      scanners.forEach(KeyValueScanner::close);
-      throw e;
     }
   }
 
@@ -220,7 +188,7 @@ final class OrderedColumns {
         if (next == null) {
           break;
         }
-        heap.reseek(createFirstKey(first, next));
+        heap.reseek(StoredRow.createFirstKey(first, next));
         continue;
       }
       MatchCode code = matcher.match(cell);
@@ -229,7 +197,7 @@ final class OrderedColumns {
           && (wholeFamily || qualifiers.contains(qualifier))) {
         List<Cell> survivors = columns.computeIfAbsent(qualifier, key -> new ArrayList<>());
         if (code == MatchCode.INCLUDE || code == MatchCode.INCLUDE_AND_SEEK_NEXT_COL) {
-          survivors.add(copyWithValue(store, cell));
+          survivors.add(StoredRow.copyWithValue(store, cell));
         }
       }
       if (code == MatchCode.INCLUDE_AND_SEEK_NEXT_COL && qualifier.length > 0) {
@@ -239,19 +207,5 @@ final class OrderedColumns {
       }
     }
     return columns;
-  }
-
-  private static Cell copyWithValue(HStore store, Cell cell) throws IOException {
-    if (store instanceof HMobStore mobStore && MobUtils.isMobReferenceCell(cell)) {
-      try (MobCell resolved = mobStore.resolve(cell, false, false)) {
-        return KeyValueUtil.copyToNewKeyValue(resolved.getCell());
-      }
-    }
-    return KeyValueUtil.copyToNewKeyValue(cell);
-  }
-
-  private static Cell createFirstKey(Cell cell, byte[] qualifier) {
-    return KeyValueUtil.createFirstOnRow(
-        CellUtil.cloneRow(cell), CellUtil.cloneFamily(cell), qualifier);
   }
 }

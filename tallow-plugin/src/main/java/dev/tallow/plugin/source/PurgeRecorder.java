@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.ForwardingScanner;
+import dev.tallow.plugin.PrivateField;
 import dev.tallow.plugin.source.PendingChanges.PurgeIntent;
 import java.io.IOException;
 import java.lang.reflect.Field;
@@ -8,7 +9,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
@@ -34,7 +34,6 @@ final class PurgeRecorder extends ForwardingScanner {
   private final CompactionRequest request;
   private final ServerRecorder recorder;
   private final long purgeLimit;
-  private final BooleanSupplier isServerAborted;
   private final long smallestReadPoint;
   private final long youngTimestamp;
   private final @Nullable Long firstUncoveredWriteTime;
@@ -45,19 +44,20 @@ final class PurgeRecorder extends ForwardingScanner {
   private volatile boolean logged;
   private volatile boolean failed;
 
+  /** Whether the region's next opening must log the purge again. Guarded by this recorder. */
+  private boolean markerDeferred;
+
   PurgeRecorder(
       HStore store,
       CompactionRequest request,
       InternalScanner input,
       ServerRecorder recorder,
-      long purgeLimit,
-      BooleanSupplier isServerAborted) {
+      long purgeLimit) {
     super(
         input,
         failure ->
             Hook.recordFailure(failure, cause -> recorder.recordLoss(store.getTableName(), cause)));
     this.purgeLimit = purgeLimit;
-    this.isServerAborted = isServerAborted;
     this.store = store;
     this.request = request;
     this.recorder = recorder;
@@ -128,8 +128,8 @@ final class PurgeRecorder extends ForwardingScanner {
   }
 
   /** Deletes the intent of a compaction that has committed and is logged, or has failed. */
-  void endPurge() {
-    if (intent != null) {
+  synchronized void endPurge() {
+    if (intent != null && !markerDeferred) {
       recorder.endPurge(store.getRegionInfo(), intent);
     }
   }
@@ -172,9 +172,23 @@ final class PurgeRecorder extends ForwardingScanner {
    * and its full's log begins after the first marker. The region must stay open meanwhile.
    */
   void repeatMarker() throws IOException {
-    if (intent != null) {
-      appendMarker(intent);
+    if (intent == null) {
+      return;
     }
+    try {
+      appendMarker(intent);
+    } catch (IOException e) {
+      if (recorder.isWritable(store.getHRegion())) {
+        throw e;
+      }
+      deferMarker(intent);
+    }
+  }
+
+  /** The region's next opening follows the snapshot, and precedes every later write. */
+  private synchronized void deferMarker(PurgeIntent begun) {
+    markerDeferred = true;
+    recorder.beginPurge(store.getRegionInfo(), begun);
   }
 
   private void appendMarker(PurgeIntent begun) throws IOException {
@@ -202,12 +216,12 @@ final class PurgeRecorder extends ForwardingScanner {
    * has the tombstones. Returns whether it has.
    */
   boolean detectFailure() {
-    // The region of an aborted server takes no more writes, and reopens with the output.
-    if (!failed && logged && !isCommitted() && !isServerAborted.getAsBoolean()) {
+    if (!failed && logged && !isCommitted()) {
       Hook.runGuarded(
           () -> {
-            // A commit marks the input files before it releases them.
-            if (!holdsInputFiles() && !isCommitted()) {
+            // A commit marks the input files before it releases them. A region that takes no more
+            // writes reopens with the output.
+            if (!holdsInputFiles() && !isCommitted() && recorder.isWritable(store.getHRegion())) {
               recordFailure("a major compaction failed after its purge of tombstones was logged");
             }
           },
@@ -236,8 +250,7 @@ final class PurgeRecorder extends ForwardingScanner {
   }
 
   private boolean holdsInputFiles() throws ReflectiveOperationException {
-    Field field = HStore.class.getDeclaredField("filesCompacting");
-    field.setAccessible(true);
+    Field field = PrivateField.STORE_COMPACTING_FILES.getField();
     List<?> files = (List<?>) field.get(store);
     synchronized (files) {
       return !Collections.disjoint(files, request.getFiles());

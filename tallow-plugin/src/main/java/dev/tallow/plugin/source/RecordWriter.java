@@ -3,6 +3,7 @@ package dev.tallow.plugin.source;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -60,6 +61,10 @@ final class RecordWriter {
   private volatile Consumer<ClusterFlags.State> flagListener = state -> {};
   private volatile boolean disabled;
   private volatile Set<String> fencedNamespaces = Set.of();
+
+  /** The namespaces whose bypass of the fence was recorded since the last poll. */
+  private final Set<String> bypassedNamespaces = ConcurrentHashMap.newKeySet();
+
   private volatile boolean flagOutdated;
   private volatile boolean spoolFull;
   private volatile boolean readOverdue;
@@ -113,12 +118,26 @@ final class RecordWriter {
 
   /** Whether the namespace's standby was promoted. The kill switch lifts every fence. */
   boolean isFenced(String namespace) {
-    if (disabled || !fencedNamespaces.contains(namespace)) {
+    if (!fencedNamespaces.contains(namespace) || (disabled && tryRecordBypass(namespace))) {
       return false;
     }
     // The first write after a failback must not wait for the next poll.
     pollFences();
     return fencedNamespaces.contains(namespace);
+  }
+
+  /** A failback must not drop a write that no backup has, so an unrecorded one stays fenced. */
+  private boolean tryRecordBypass(String namespace) {
+    try {
+      if (!bypassedNamespaces.contains(namespace)) {
+        flags.markFenceBypassed(namespace);
+        bypassedNamespaces.add(namespace);
+      }
+      return true;
+    } catch (IOException | RuntimeException | Error e) {
+      LOG.warn("Tallow cannot record that the kill switch lifts the fence of {}", namespace, e);
+      return false;
+    }
   }
 
   boolean isDisabled() {
@@ -329,6 +348,7 @@ final class RecordWriter {
     try {
       ClusterFlags.State state = flags.readState();
       setFences(state.fences());
+      bypassedNamespaces.clear();
       if (state.disabled() && !disabled) {
         write(lossFactory.apply("the plugin's kill switch was set"));
       }

@@ -191,6 +191,8 @@ final class RegionHooks extends VersionLimitObserver {
       MiniBatchOperationInProgress<Mutation> batch)
       throws DoNotRetryIOException, RegionTooBusyException {
     checkFence();
+    Hook.runGuarded(
+        () -> RegionFence.checkBatch(batch, region), DoNotRetryIOException.class, cause -> {});
     fileChanges.completeRecovery();
     if (isEnabled()) {
       Hook.runGuarded(() -> lockBatch(batch), RegionTooBusyException.class, this::recordLoss);
@@ -327,7 +329,10 @@ final class RegionHooks extends VersionLimitObserver {
       ScanType type,
       ScanOptions options,
       CompactionLifeCycleTracker tracker,
-      CompactionRequest request) {
+      CompactionRequest request)
+      throws NotServingRegionException {
+    Hook.runGuarded(
+        () -> fileChanges.waitForLoads(request), NotServingRegionException.class, cause -> {});
     liftLimits(store, type, options);
     Hook.runGuarded(
         () -> {

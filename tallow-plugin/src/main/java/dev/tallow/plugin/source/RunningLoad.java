@@ -2,7 +2,6 @@ package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.io.IOException;
-import java.lang.reflect.Field;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -12,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -108,10 +108,11 @@ final class RunningLoad implements AutoCloseable {
       writes.addLoadedFile(file);
       file.closeStoreFile(false);
     }
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(RegionHooks.LOCK_TIMEOUT_SECONDS);
     for (int attempt = 1; ; attempt++) {
       long formerSequenceId = sequenceId;
       if (needsFlush(writes, previousSequenceId)) {
-        region.waitForFlushes();
+        LoadFlush.waitForFlushes(region, deadline);
         flushRegion();
       }
       // A waiting write holds this lock in shared mode, so none may wait before the last flush.
@@ -141,10 +142,7 @@ final class RunningLoad implements AutoCloseable {
   }
 
   private void flushRegion() throws IOException, ReflectiveOperationException {
-    // The id is -1 if the region cannot flush, or another flush is running.
-    Field field = HRegion.FlushResultImpl.class.getDeclaredField("flushSequenceId");
-    field.setAccessible(true);
-    sequenceId = Math.max(sequenceId, field.getLong(region.flush(true)));
+    sequenceId = Math.max(sequenceId, LoadFlush.flushRegion(region));
   }
 
   /** Only the request of an HBase 1 client can decline one. */

@@ -107,6 +107,15 @@ final class ServerRecorder {
   }
 
   /**
+   * Whether {@code region} may log another write before its next opening. After a failed roll,
+   * HBase closes its WALs some seconds before it aborts.
+   */
+  boolean isWritable(HRegion region) {
+    WalTracker tracker = trackedWals.get(region.getWAL());
+    return !services.isAborted() && (tracker == null || !tracker.isClosed());
+  }
+
+  /**
    * Records a region that has recovered its edits and has not yet written its open marker. Returns
    * the changes that its earlier openings left pending, if there are any.
    */
@@ -117,8 +126,7 @@ final class ServerRecorder {
     try {
       start = trackWal(region.getWAL()).getSyncedOffset();
     } catch (WalTracker.ClosedWalException e) {
-      WalTracker tracker = trackedWals.get(region.getWAL());
-      if (services.isStopped() || services.isAborted() || (tracker != null && tracker.isClosed())) {
+      if (services.isStopped() || !isWritable(region)) {
         // The region can log nothing, so it can acknowledge nothing.
         return Optional.empty();
       }

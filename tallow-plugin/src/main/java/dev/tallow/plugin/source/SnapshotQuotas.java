@@ -4,7 +4,7 @@ import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.security.AccessDeniedException;
 
 /** Keeps Tallow's snapshots out of the tenants' space quotas. */
-final class SnapshotQuotas {
+public final class SnapshotQuotas {
 
   private static final String QUOTA_CHORE =
       "org.apache.hadoop.hbase.quotas.SnapshotQuotaObserverChore";
@@ -15,7 +15,7 @@ final class SnapshotQuotas {
    * Makes HBase omit a snapshot of Tallow from the listing by which it charges snapshots to tables.
    * That chore calls its own master without an RPC, so it is on this thread's stack.
    */
-  static void hideSnapshot(SnapshotDescription snapshot) throws AccessDeniedException {
+  public static void hideSnapshot(SnapshotDescription snapshot) throws AccessDeniedException {
     if (StuckSnapshots.TALLOW_SNAPSHOT.matcher(snapshot.getName()).matches()
         && StackWalker.getInstance()
             .walk(frames -> frames.anyMatch(frame -> frame.getClassName().equals(QUOTA_CHORE)))) {

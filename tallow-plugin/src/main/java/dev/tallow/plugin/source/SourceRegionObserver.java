@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import com.google.protobuf.Service;
+import dev.tallow.plugin.CoprocessorReload;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.RegionProbeService;
 import java.util.List;
@@ -14,6 +15,7 @@ import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.jspecify.annotations.Nullable;
 
 /** Makes one region's WAL entries sufficient to reproduce the region. */
@@ -34,13 +36,29 @@ public final class SourceRegionObserver implements RegionCoprocessor {
           }
           probedRegion = region;
           var services = ((HasRegionServerServices) environment).getRegionServerServices();
-          if (ServerRecorder.isProtected(region.getRegionInfo())) {
+          Optional<RegionObserver> running =
+              CoprocessorReload.findRunningObserver(region, getClass());
+          if (running.isPresent()) {
+            observer = running.get();
+          } else if (ServerRecorder.isProtected(region.getRegionInfo())) {
+            requireOpening(region, services);
             observer = new RegionHooks(region, services);
           } else if (region.getRegionInfo().getTable().equals(TableName.NAMESPACE_TABLE_NAME)) {
             observer = new ActiveMasterHooks(services);
           }
         },
         cause -> {});
+  }
+
+  /** Hooks need the region's writes since its opening. */
+  private static void requireOpening(HRegion region, RegionServerServices services) {
+    if (CoprocessorReload.isReloading(region)) {
+      String cause =
+          "region %s ran without the plugin, and must be reopened"
+              .formatted(region.getRegionInfo().getEncodedName());
+      ServerRecorder.getInstance(services).recordLoss(region.getRegionInfo().getTable(), cause);
+      throw new IllegalStateException(cause);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import com.google.protobuf.Service;
 import dev.tallow.plugin.PluginLinkage;
+import dev.tallow.plugin.WalSplitMode;
 import java.util.Objects;
 import java.util.Optional;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
@@ -30,6 +31,7 @@ public final class SourceRegionServerObserver
           RegionServerServices server =
               ((HasRegionServerServices) environment).getRegionServerServices();
           services = server;
+          WalSplitMode.disableSplitToHFiles(server.getConfiguration());
           if (PluginLinkage.findSourceFault().isEmpty() && startsWithRegionObserver(server)) {
             new ProcessMarkers(server.getConfiguration()).addStart(server.getServerName());
           }

@@ -20,7 +20,7 @@ import org.apache.hadoop.hbase.wal.WALSplitUtil;
  * the greatest sequence id of a store's files, which a drop of the family, a snapshot restore or a
  * truncation of the region lowers.
  */
-final class StaleReplayDetector {
+public final class StaleReplayDetector {
   private final Map<byte[], Long> storedSequenceIds = new TreeMap<>(Bytes.BYTES_COMPARATOR);
 
   /** Every edit up to this one was flushed before the region last opened or closed. */
@@ -30,7 +30,7 @@ final class StaleReplayDetector {
   private final long minWriteTime;
 
   /** {@code region} must have opened its stores, and replayed nothing. */
-  StaleReplayDetector(HRegion region) throws IOException {
+  public StaleReplayDetector(HRegion region) throws IOException {
     for (HStore store : region.getStores()) {
       storedSequenceIds.put(
           store.getColumnFamilyDescriptor().getName(), store.getMaxSequenceId().orElse(0));
@@ -44,13 +44,16 @@ final class StaleReplayDetector {
             () -> CommonFSUtils.getWALFileSystem(configuration));
     Path regionInfoFile =
         new Path(region.getRegionFileSystem().getRegionDir(), HRegionFileSystem.REGION_INFO_FILE);
-    this.minWriteTime =
-        region.getFilesystem().getFileStatus(regionInfoFile).getModificationTime()
-            - configuration.getLong("hbase.master.maxclockskew", 30_000);
+    this.minWriteTime = region.getFilesystem().getFileStatus(regionInfoFile).getModificationTime();
+  }
+
+  /** Whether a store file has held the edit, so that no crash can make its replay necessary. */
+  public boolean wasFlushed(WALKey key) {
+    return key.getSequenceId() <= flushedSequenceId;
   }
 
   boolean isStale(WALKey key, WALEdit edit) {
-    if (key.getSequenceId() > flushedSequenceId && key.getWriteTime() >= minWriteTime) {
+    if (!wasFlushed(key) && key.getWriteTime() >= minWriteTime) {
       return false;
     }
     for (Cell cell : edit.getCells()) {

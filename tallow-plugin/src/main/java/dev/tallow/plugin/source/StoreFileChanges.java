@@ -16,6 +16,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
@@ -37,6 +38,9 @@ final class StoreFileChanges {
   private final Supplier<ServerRecorder> recorder;
   private final LoadSequenceIds loadSequenceIds;
   private final Map<Thread, RunningLoad> loads = new ConcurrentHashMap<>();
+
+  /** The names of the loaded files whose intents the region's next opening would find. */
+  private final Set<String> pendingLoadedFiles = ConcurrentHashMap.newKeySet();
 
   /** From a compaction's first hook to its second. Requests are compared by identity. */
   private final Map<CompactionRequest, Long> purgeLimits =
@@ -141,6 +145,7 @@ final class StoreFileChanges {
     RunningLoad load = getLoad();
     List<LoadIntent> intents = new ArrayList<>();
     files.forEach(file -> intents.add(load.addIntent(family, file.getSecond().getName())));
+    intents.forEach(intent -> pendingLoadedFiles.add(intent.fileName()));
     recorder.get().beginLoad(intents);
   }
 
@@ -175,6 +180,32 @@ final class StoreFileChanges {
       recordLoss("a bulk load failed after its files may have become visible");
     }
     recorder.get().endLoad(load.getIntents());
+    load.getIntents().forEach(intent -> pendingLoadedFiles.remove(intent.fileName()));
+  }
+
+  /**
+   * Waits until the loads of the input files of {@code request} are logged. HBase requests a
+   * compaction before it writes a load's marker, and an opening cannot log a file that was
+   * compacted.
+   *
+   * @throws NotServingRegionException if only the region's next opening can log such a load
+   */
+  void waitForLoads(@Nullable CompactionRequest request)
+      throws InterruptedException, NotServingRegionException {
+    if (request == null) {
+      return;
+    }
+    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(RegionHooks.LOCK_TIMEOUT_SECONDS);
+    while (request.getFiles().stream()
+            .anyMatch(file -> pendingLoadedFiles.contains(file.getPath().getName()))
+        && System.nanoTime() - deadline < 0) {
+      if (!recorder.get().isWritable(region)) {
+        throw new NotServingRegionException(
+            "region %s cannot compact an unlogged bulk load before it opens again"
+                .formatted(region.getRegionInfo().getEncodedName()));
+      }
+      Thread.sleep(COMMIT_POLL_INTERVAL_MS);
+    }
   }
 
   /** HBase takes a compaction's read point after this, and before {@link #beginCompaction}. */
@@ -232,8 +263,7 @@ final class StoreFileChanges {
     if (limit == null) {
       return scanner;
     }
-    PurgeRecorder purge =
-        new PurgeRecorder(store, request, scanner, recorder.get(), limit, services::isAborted);
+    PurgeRecorder purge = new PurgeRecorder(store, request, scanner, recorder.get(), limit);
     purges.put(request, purge);
     return purge;
   }

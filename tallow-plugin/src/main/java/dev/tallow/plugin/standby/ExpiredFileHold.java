@@ -1,12 +1,12 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.PrivateField;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.Region;
 import org.apache.hadoop.hbase.regionserver.Store;
 
@@ -57,7 +57,7 @@ final class ExpiredFileHold {
 
   private static Configuration getConfiguration(Store store) throws IOException {
     try {
-      return (Configuration) PrivateFields.getField(HStore.class, "conf").get(store);
+      return (Configuration) PrivateField.STORE_CONFIGURATION.getField().get(store);
     } catch (ReflectiveOperationException | RuntimeException e) {
       throw new DoNotRetryIOException("cannot hold the expired files of store " + store, e);
     }

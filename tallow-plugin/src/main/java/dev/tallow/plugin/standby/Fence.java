@@ -20,6 +20,18 @@ public record Fence(long incarnation, long epoch, String session, boolean promot
   /** The namespace property. */
   public static final String PROPERTY = "tallow.standby.fence";
 
+  /**
+   * The namespace property of a copy that was promoted without a purge: the greatest timestamp of a
+   * tombstone that the source may lack.
+   */
+  public static final String STALE_TIMESTAMP_PROPERTY = "tallow.standby.max-stale-timestamp";
+
+  /**
+   * The namespace property of a promoted copy that a failback has made read-only: the incarnation
+   * of the copy's own tenant id.
+   */
+  public static final String FROZEN_BRANCH_PROPERTY = "tallow.standby.frozen-branch";
+
   /** The connection attribute that holds an applier's session. */
   public static final String SESSION_ATTRIBUTE = "tallow.standby.session";
 

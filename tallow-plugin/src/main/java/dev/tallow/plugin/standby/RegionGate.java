@@ -5,9 +5,11 @@ import java.io.InterruptedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
+import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.jspecify.annotations.Nullable;
 
 /** One open region's copy of its namespace's {@link Fence}, and the writes that have passed it. */
@@ -22,6 +24,12 @@ final class RegionGate {
   private volatile boolean loaded;
   private volatile long loadTime;
   private volatile @Nullable Fence fence;
+  private volatile @Nullable StaleTombstoneGuard tombstoneGuard;
+
+  /** Valid after {@link #beginWrite}. Null unless the copy was promoted with stale tombstones. */
+  @Nullable StaleTombstoneGuard getTombstoneGuard() {
+    return tombstoneGuard;
+  }
 
   /** Returns the fence, which the first call after the region opens reads from the master. */
   @Nullable Fence getFence(RegionCoprocessorEnvironment region) throws IOException {
@@ -50,7 +58,16 @@ final class RegionGate {
       TableName table = region.getRegionInfo().getTable();
       if (!table.isSystemTable()) {
         try (Admin admin = region.getConnection().getAdmin()) {
-          fence = Fence.find(admin.getNamespaceDescriptor(table.getNamespaceAsString()));
+          NamespaceDescriptor namespace =
+              admin.getNamespaceDescriptor(table.getNamespaceAsString());
+          String timestamp = namespace.getConfigurationValue(Fence.STALE_TIMESTAMP_PROPERTY);
+          // Set first, so that every write that the new fence admits finds it.
+          tombstoneGuard =
+              timestamp == null
+                  ? null
+                  : new StaleTombstoneGuard(
+                      (HRegion) region.getRegion(), Long.parseLong(timestamp));
+          fence = Fence.find(namespace);
         } catch (RuntimeException e) {
           throw new IOException("cannot read the standby fence of table " + table, e);
         }

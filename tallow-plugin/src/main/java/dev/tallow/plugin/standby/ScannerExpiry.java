@@ -1,15 +1,12 @@
 package dev.tallow.plugin.standby;
 
-import static dev.tallow.plugin.standby.PrivateFields.getField;
-
 import dev.tallow.plugin.CompactionOptions;
+import dev.tallow.plugin.PrivateField;
 import java.lang.reflect.Field;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.Store;
-import org.apache.hadoop.hbase.regionserver.StoreScanner;
-import org.apache.hadoop.hbase.regionserver.querymatcher.ScanQueryMatcher;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 
 /**
@@ -41,14 +38,14 @@ final class ScannerExpiry {
    */
   static void limitCellTtlTime(Store store, InternalScanner scanner, long cutTime)
       throws ReflectiveOperationException {
-    Object matcher = getField(StoreScanner.class, "matcher").get(scanner);
-    long oldestTimestamp = getField(ScanQueryMatcher.class, "oldestUnexpiredTS").getLong(matcher);
+    Object matcher = PrivateField.SCANNER_MATCHER.getField().get(scanner);
+    long oldestTimestamp = PrivateField.MATCHER_OLDEST_TIMESTAMP.getField().getLong(matcher);
     if (oldestTimestamp > Math.max(0, cutTime - ((HStore) store).getScanInfo().getTtl())) {
       throw new IllegalStateException(
           "the scanner drops timestamps below %d, which had not all expired at cutTime=%d"
               .formatted(oldestTimestamp, cutTime));
     }
-    Field ttlTime = getField(ScanQueryMatcher.class, "now");
+    Field ttlTime = PrivateField.MATCHER_TIME.getField();
     ttlTime.setLong(matcher, Math.min(cutTime, ttlTime.getLong(matcher)));
   }
 }

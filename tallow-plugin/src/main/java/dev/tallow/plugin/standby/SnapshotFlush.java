@@ -1,7 +1,7 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.PrivateField;
 import org.apache.hadoop.hbase.client.RegionReplicaUtil;
-import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.Region;
 import org.apache.hadoop.hbase.regionserver.SnapshotRegionCallable;
 import org.slf4j.LoggerFactory;
@@ -40,8 +40,8 @@ public final class SnapshotFlush {
 
   private static void setFlushEnabled(Region region, boolean enabled) {
     try {
-      Object state = PrivateFields.getField(HRegion.class, "writestate").get(region);
-      PrivateFields.getField(state.getClass(), "writesEnabled").setBoolean(state, enabled);
+      Object state = PrivateField.REGION_WRITE_STATE.getField().get(region);
+      PrivateField.WRITES_ENABLED.getField().setBoolean(state, enabled);
     } catch (ReflectiveOperationException e) {
       LoggerFactory.getLogger(SnapshotFlush.class).warn("cannot flush read-only {}", region, e);
     }

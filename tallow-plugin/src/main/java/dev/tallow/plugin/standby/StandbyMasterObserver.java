@@ -1,6 +1,8 @@
 package dev.tallow.plugin.standby;
 
 import com.google.protobuf.Service;
+import dev.tallow.plugin.source.SnapshotQuotas;
+import dev.tallow.plugin.source.UnlinkableSnapshot;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +30,7 @@ import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.AbstractStateMachineNamespaceProcedure;
 import org.apache.hadoop.hbase.master.procedure.TableProcedureInterface;
 import org.apache.hadoop.hbase.procedure2.Procedure;
+import org.apache.hadoop.hbase.quotas.QuotaUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -143,12 +146,34 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
   }
 
   @Override
+  public void postSnapshot(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      SnapshotDescription snapshot,
+      TableDescriptor table) {
+    if (master != null) {
+      UnlinkableSnapshot.observeProcedure(master, snapshot);
+    }
+  }
+
+  @Override
   public void preRestoreSnapshot(
       ObserverContext<MasterCoprocessorEnvironment> context,
       SnapshotDescription snapshot,
       TableDescriptor table)
       throws IOException {
     runGuarded(() -> checkTable(table.getTableName()));
+  }
+
+  @Override
+  public void preListSnapshot(
+      ObserverContext<MasterCoprocessorEnvironment> context, SnapshotDescription snapshot)
+      throws IOException {
+    runGuarded(
+        () -> {
+          if (QuotaUtil.isQuotaEnabled(Objects.requireNonNull(master).getConfiguration())) {
+            SnapshotQuotas.hideSnapshot(snapshot);
+          }
+        });
   }
 
   @Override
@@ -163,7 +188,7 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       NamespaceDescriptor current,
       NamespaceDescriptor modified)
       throws IOException {
-    runGuarded(() -> checkModification(modified));
+    runGuarded(() -> checkModification(current, modified));
   }
 
   /** Refuses the DDL if {@code check} fails. Anything but an IOException would abort the master. */
@@ -178,7 +203,8 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     }
   }
 
-  private void checkModification(NamespaceDescriptor modified) throws IOException {
+  private void checkModification(NamespaceDescriptor current, NamespaceDescriptor modified)
+      throws IOException {
     String namespace = modified.getName();
     Fence fence = admitCall(namespace);
     if (Fence.isTakeover(fence, Fence.find(modified))) {
@@ -190,6 +216,10 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     } else if (fence != null && Fence.find(modified) == null) {
       // A client's new descriptor replaces every property. HBase stores this same object.
       modified.setConfiguration(Fence.PROPERTY, fence.format());
+      String timestamp = current.getConfigurationValue(Fence.STALE_TIMESTAMP_PROPERTY);
+      if (timestamp != null) {
+        modified.setConfiguration(Fence.STALE_TIMESTAMP_PROPERTY, timestamp);
+      }
     }
   }
 

@@ -3,12 +3,14 @@ package dev.tallow.plugin.standby;
 import com.google.protobuf.Service;
 import dev.tallow.plugin.CompactedFiles;
 import dev.tallow.plugin.CompactionOptions;
+import dev.tallow.plugin.CoprocessorReload;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.InMemoryFlushSuspension;
 import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.RegionProbeService;
 import dev.tallow.plugin.VersionLimitObserver;
+import dev.tallow.plugin.WalSplitMode;
 import dev.tallow.plugin.source.CellTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +22,7 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.Server;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -53,10 +56,11 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   public static final String EXPIRED_VERSIONS_ATTRIBUTE = "tallow.expired-versions";
 
   private final RegionGate gate = new RegionGate();
+  private final ReplayFilter replayFilter = new ReplayFilter();
   private final CutPin cut = new CutPin();
   private final CompactedFiles compactedFiles = new CompactedFiles();
   private final InMemoryFlushSuspension flushSuspension = new InMemoryFlushSuspension();
-  private final Optional<RegionObserver> observer =
+  private volatile Optional<RegionObserver> observer =
       Optional.of(
           GuardedObserver.wrapObserver(
               PluginLinkage.findFault(getClass())
@@ -69,7 +73,16 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   @Override
   @SuppressWarnings("rawtypes")
   public void start(CoprocessorEnvironment environment) {
+    if (PluginLinkage.findFault(getClass()).isEmpty()
+        && ((RegionCoprocessorEnvironment) environment).getOnlineRegions()
+            instanceof Server server) {
+      WalSplitMode.disableSplitToHFiles(server.getConfiguration());
+    }
     region = ((RegionCoprocessorEnvironment) environment).getRegion();
+    if (PluginLinkage.findFault(getClass()).isEmpty() && region instanceof HRegion started) {
+      CoprocessorReload.findRunningObserver(started, getClass())
+          .ifPresent(running -> observer = Optional.of(running));
+    }
   }
 
   @Override
@@ -85,6 +98,18 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   }
 
   @Override
+  public void preWALRestore(
+      ObserverContext<? extends RegionCoprocessorEnvironment> context,
+      RegionInfo info,
+      WALKey key,
+      WALEdit edit)
+      throws IOException {
+    if (replayFilter.skipsEdit((HRegion) context.getEnvironment().getRegion(), key)) {
+      context.bypass();
+    }
+  }
+
+  @Override
   public void preBatchMutate(
       ObserverContext<RegionCoprocessorEnvironment> context,
       MiniBatchOperationInProgress<Mutation> batch)
@@ -92,8 +117,12 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
     gate.beginWrite(context.getEnvironment());
     cut.pinIfDue(context.getEnvironment().getRegion());
     if (Fence.findCallerSession() == null && gate.getFence(context.getEnvironment()) != null) {
+      StaleTombstoneGuard guard = gate.getTombstoneGuard();
       for (int index = 0; index < batch.size(); index++) {
         CellTypes.normalizePuts(batch.getOperation(index));
+        if (guard != null) {
+          guard.checkMutation(batch.getOperation(index));
+        }
       }
     }
   }
@@ -123,6 +152,10 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
           context.getEnvironment().getRegion().getReadOnlyConfiguration(), files);
     }
     gate.beginWrite(context.getEnvironment());
+    StaleTombstoneGuard guard = gate.getTombstoneGuard();
+    if (guard != null && Fence.findCallerSession() == null) {
+      guard.checkBulkLoad(files);
+    }
     cut.beginBulkLoad(context.getEnvironment().getRegion());
   }
 

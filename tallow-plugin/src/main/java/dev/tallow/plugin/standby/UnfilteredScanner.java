@@ -1,5 +1,6 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.PrivateField;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.hbase.Cell;
@@ -18,7 +19,7 @@ final class UnfilteredScanner implements InternalScanner {
    */
   UnfilteredScanner(InternalScanner original) throws ReflectiveOperationException {
     this.original = original;
-    this.heap = (KeyValueHeap) PrivateFields.getField(StoreScanner.class, "heap").get(original);
+    this.heap = (KeyValueHeap) PrivateField.SCANNER_HEAP.getField().get(original);
   }
 
   @Override

@@ -56,7 +56,7 @@ class HookSafetyTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"getScanners", "METAFAMILY", "StripeStoreEngine"})
+  @ValueSource(strings = {"getScanners", "METAFAMILY", "StripeStoreEngine", "sequenceid"})
   void missingSymbolDeactivatesThePlugin(String symbol) throws Exception {
     ClassLoader loader = new RenamingClassLoader(symbol);
     Object fault =

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -20,21 +23,61 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.master.MasterServices;
+import org.apache.hadoop.hdfs.protocol.DSQuotaExceededException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MasterJournalTest {
   private static final TableName TABLE = TableName.valueOf("a:t");
   private static final AtomicReference<Callable<?>> PAUSE = new AtomicReference<>();
 
+  private static final String START_CODE_KEY = "test.start-code";
+  private static final AtomicInteger DISCONNECTED_MASTER = new AtomicInteger();
+
+  private final Set<String> backloggedProcesses = ConcurrentHashMap.newKeySet();
+  private final BacklogFlags backlogFlags =
+      new BacklogFlags() {
+        @Override
+        public List<String> listProcesses() {
+          return List.copyOf(backloggedProcesses);
+        }
+
+        @Override
+        public void setFlag(String process, boolean backlogged) throws IOException {
+          if (!isZooKeeperReachable) {
+            throw new IOException("ZooKeeper is unreachable");
+          }
+          if (backlogged) {
+            backloggedProcesses.add(process);
+          } else {
+            backloggedProcesses.remove(process);
+          }
+        }
+      };
   private final Configuration configuration = new Configuration();
+  private volatile boolean isZooKeeperReachable = true;
   @TempDir private File directory;
 
   /** Runs {@link #PAUSE} once, just before the rename that commits a file of the journal. */
   public static final class PausingFileSystem extends RawLocalFileSystem {
     @Override
+    public boolean mkdirs(Path path) throws IOException {
+      requireConnection();
+      return super.mkdirs(path);
+    }
+
+    /** A hook does not wait out its deadline after this exception. */
+    private void requireConnection() throws IOException {
+      if (getConf().getInt(START_CODE_KEY, -1) == DISCONNECTED_MASTER.get()) {
+        throw new DSQuotaExceededException("no write succeeds");
+      }
+    }
+
+    @Override
     public boolean rename(Path source, Path target) throws IOException {
+      requireConnection();
       Callable<?> pause =
           target.getParent().getName().equals("journal") ? PAUSE.getAndSet(null) : null;
       try {
@@ -111,12 +154,43 @@ class MasterJournalTest {
     assertThat(listKinds()).containsExactly(Kind.LOSS);
   }
 
+  @Test
+  void masterThatDiesWithARecordThatHdfsRefusedIsALoss() throws IOException {
+    MasterJournal former = startMaster(100, false);
+    DISCONNECTED_MASTER.set(100);
+    former.append(Kind.DISABLE_TABLE, TABLE);
+    assertThat(MasterJournal.isBacklogged(configuration)).isFalse();
+
+    startMaster(101, false);
+    startMaster(102, false);
+
+    assertThat(listKinds()).containsExactly(Kind.LOSS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the successor finds neither the record nor a backlog flag",
+      withExceptions = AssertionError.class)
+  void masterThatDiesWithoutHdfsAndZooKeeperIsALoss() throws IOException {
+    MasterJournal former = startMaster(200, false);
+    DISCONNECTED_MASTER.set(200);
+    isZooKeeperReachable = false;
+    former.append(Kind.DISABLE_TABLE, TABLE);
+
+    isZooKeeperReachable = true;
+    startMaster(201, false);
+
+    assertThat(listKinds()).containsExactly(Kind.LOSS);
+  }
+
   /** Replaces the predecessor's WAL directory, as HBase does. */
   private MasterJournal startMaster(int startCode, boolean initialized) throws IOException {
     Path wals = new Path(configuration.get(HConstants.HBASE_DIR), "MasterData/WALs");
     FileSystem fileSystem = wals.getFileSystem(configuration);
     fileSystem.delete(wals, true);
     fileSystem.mkdirs(new Path(wals, getName(startCode).getServerName()));
+    Configuration own = new Configuration(configuration);
+    own.setInt(START_CODE_KEY, startCode);
     return new MasterJournal(
         (MasterServices)
             Proxy.newProxyInstance(
@@ -124,11 +198,12 @@ class MasterJournalTest {
                 new Class<?>[] {MasterServices.class},
                 (proxy, method, arguments) ->
                     switch (method.getName()) {
-                      case "getConfiguration" -> configuration;
+                      case "getConfiguration" -> own;
                       case "getServerName" -> getName(startCode);
                       case "isInitialized" -> initialized;
                       default -> throw new UnsupportedOperationException(method.getName());
-                    }));
+                    }),
+        backlogFlags);
   }
 
   private static ServerName getName(int startCode) {

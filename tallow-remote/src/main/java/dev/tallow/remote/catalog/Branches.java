@@ -135,17 +135,22 @@ public final class Branches {
 
   /** Requests the failback of a branch, unless it has begun. */
   public Failover requestFailback(TenantId branch) throws IOException {
-    return requestFailback(branch, false);
+    return requestFailback(branch, false, () -> {});
   }
 
-  /** With {@code dryRun}, only refuses what the request would refuse. */
-  public Failover requestFailback(TenantId branch, boolean dryRun) throws IOException {
+  /**
+   * With {@code dryRun}, only refuses what the request would refuse. {@code precondition} runs
+   * before each attempt to commit, and may throw.
+   */
+  public Failover requestFailback(TenantId branch, boolean dryRun, Runnable precondition)
+      throws IOException {
     return changePhase(
         branch,
         (failover, update) -> {
           if (failover.allowsTrigger(Trigger.FAILBACK_REQUESTED)) {
             update.getState().controls().requireNoHold(branch, "a failback");
             if (!dryRun) {
+              precondition.run();
               setFailover(
                   update, failover.applyTrigger(Trigger.FAILBACK_REQUESTED, update.getTime()));
             }
@@ -155,10 +160,16 @@ public final class Branches {
 
   /** Abandons the branch's failback, if one is running, and makes a read-only copy writable. */
   public Failover revertFailback(TenantId branch) throws IOException {
+    return revertFailback(branch, () -> {});
+  }
+
+  /** {@code precondition} runs before each attempt to commit, and may throw. */
+  public Failover revertFailback(TenantId branch, Runnable precondition) throws IOException {
     return changePhase(
         branch,
         (failover, update) -> {
           if (failover.phase() != Phase.PROMOTED || failover.error() != null) {
+            precondition.run();
             startReverting(failover, update);
           }
         });
@@ -223,7 +234,10 @@ public final class Branches {
                         update.abort(full, Backup.State.CANCELLED, "a failback froze the copy"));
             repository.open(branch).addFull(update, Backup.Reason.OPERATOR, false);
           } else if (next == Phase.COMPLETE) {
-            update.addEvent(Event.Type.FAILBACK_COMPLETE, "the source is writable and protected");
+            update.addEvent(
+                Event.Type.FAILBACK_COMPLETE,
+                "the source is writable and protected; its own writes and DDL after %s are undone, and stay restorable as tenant %s"
+                    .formatted(Instant.ofEpochMilli(failover.syncPoint()), getSourceId(failover)));
           }
         });
   }
@@ -372,6 +386,11 @@ public final class Branches {
           "tenant %s is not promoted; run 'tallow status %1$s'".formatted(tenant.name()));
     }
     return failover;
+  }
+
+  /** Returns the id whose backups hold the source's changes that the failback undoes. */
+  public static TenantId getSourceId(Failover failover) {
+    return Objects.requireNonNullElse(failover.getCopy().source(), failover.origin());
   }
 
   static void setFailover(CatalogUpdate update, Failover failover) {

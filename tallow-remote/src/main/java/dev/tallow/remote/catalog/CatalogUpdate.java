@@ -237,16 +237,17 @@ final class CatalogUpdate {
     long reach = findReach(stored);
     if (reach >= stored.cut()) {
       boolean isRebaseline =
-          Chains.findCurrentChain(state)
-                  .filter(chain -> chain.restores(state.logEnd(), table -> true))
-                  .filter(chain -> !NetSegments.hasLoss(chain))
-                  .isEmpty()
+          needsBaseline()
               && state.backups().stream()
                   .anyMatch(backup -> backup.state() == Backup.State.COMPLETE);
+      boolean wasRestorable =
+          Chains.listChains(state).stream()
+              .anyMatch(chain -> chain.restores(stored.cut(), table -> true));
       Optional<Chains.Chain> previousChain = Chains.findLiveChain(state);
       put(full.withState(Backup.State.COMPLETE, now));
       previousChain.ifPresent(chain -> NetSegments.reportBlockingLosses(this, chain.netSegments()));
-      if (isRebaseline) {
+      // A long full whose cut precedes the loss repairs nothing.
+      if (isRebaseline && !(wasRestorable && needsBaseline())) {
         addEvent(
             Event.Type.REBASELINE_COMPLETE,
             "full %s makes cuts from %s restorable"
@@ -258,6 +259,13 @@ final class CatalogUpdate {
           Backup.State.FAILED,
           "its log breaks at " + Instant.ofEpochMilli(reach) + ", before its cut");
     }
+  }
+
+  private boolean needsBaseline() {
+    return Chains.findCurrentChain(state)
+        .filter(chain -> chain.restores(state.logEnd(), table -> true))
+        .filter(chain -> !NetSegments.hasLoss(chain))
+        .isEmpty();
   }
 
   /** Whether a running table full can still make its cut restorable. */

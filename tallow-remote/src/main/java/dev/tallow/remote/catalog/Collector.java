@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import com.google.common.base.Ticker;
 import com.google.common.collect.Iterables;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
@@ -26,11 +27,18 @@ public final class Collector {
   private final Repository repository;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
+  private final PinExpiry pinExpiry;
   private final SharedObjectCollector sharedObjects = new SharedObjectCollector();
   private final LongAccumulator newestLogEnd = new LongAccumulator(Math::max, 0);
   private final Map<TenantId, Long> orphanScanTimes = new ConcurrentHashMap<>();
 
   public Collector(Repository repository, Supplier<Settings> settings, InstantSource clock) {
+    this(repository, settings, clock, Ticker.systemTicker());
+  }
+
+  Collector(
+      Repository repository, Supplier<Settings> settings, InstantSource clock, Ticker ticker) {
+    this.pinExpiry = new PinExpiry(ticker);
     this.repository = repository;
     this.settings = settings;
     this.clock = clock;
@@ -49,6 +57,9 @@ public final class Collector {
       orphanScanTimes.put(tenant, clock.millis());
     }
     long expiryTime = findExpiryTime(catalog);
+    Map<String, Garbage.Pin> expiredPins =
+        pinExpiry.selectExpiredPins(
+            tenant, catalog.getRecent().garbage().pins(), clock.millis(), newestLogEnd.get());
     CatalogState state =
         catalog.commitIfDue(
             update -> {
@@ -67,16 +78,12 @@ public final class Collector {
               Retention.condemnUnneeded(update);
               Retention.forgetEndedBackups(update);
               Suspects.forgetExpiredDisproofs(update);
-              update
-                  .getState()
-                  .garbage()
-                  .pins()
-                  .forEach(
-                      (id, pin) -> {
-                        if (pin.expiresAt() < update.getTime()) {
-                          update.add(new CatalogChange.SetPin(id, null));
-                        }
-                      });
+              expiredPins.forEach(
+                  (id, pin) -> {
+                    if (pin.equals(update.getState().garbage().pins().get(id))) {
+                      update.add(new CatalogChange.SetPin(id, null));
+                    }
+                  });
             });
     if (state.controls().hold() == null) {
       sharedObjects.condemnUnusedObjects(catalog);

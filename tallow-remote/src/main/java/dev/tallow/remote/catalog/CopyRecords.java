@@ -45,12 +45,14 @@ public final class CopyRecords {
    */
   public void recordSource(TenantId branch, Failover step, TenantId source, long protectedFrom)
       throws IOException {
-    changeStep(
-        branch,
-        step,
-        (failover, update) ->
-            Branches.setFailover(update, failover.withCopy(failover.getCopy().withSource(source))));
-    if (step.phase() == Phase.REPLACED && !source.equals(step.origin())) {
+    if (step.phase() != Phase.REPLACED) {
+      changeStep(
+          branch,
+          step,
+          (failover, update) ->
+              Branches.setFailover(
+                  update, failover.withCopy(failover.getCopy().withSource(source))));
+    } else if (!source.equals(step.origin())) {
       var divergence = new Controls.Divergence(branch, step.syncPoint(), protectedFrom);
       CatalogState branchState = repository.open(branch).getState();
       repository.open(source).commit(update -> RetentionPolicy.inheritKeys(branchState, update));

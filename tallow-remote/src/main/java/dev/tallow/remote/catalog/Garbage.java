@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +21,14 @@ public record Garbage(
     @Nullable Quarantine quarantine) {
   public static final Garbage NONE = new Garbage(0, Map.of(), Map.of(), 0, null);
 
-  /** A reader's hold on every object that was not condemned by {@code generation}. */
-  public record Pin(long generation, long expiresAt) {}
+  /**
+   * A reader's hold on every object that was not condemned by {@code generation}.
+   *
+   * @param expiresAt on the reader's clock
+   * @param leaseMillis from the last renewal to {@code expiresAt}; null before format version 4
+   */
+  public record Pin(
+      long generation,
+      long expiresAt,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long leaseMillis) {}
 }

@@ -15,7 +15,7 @@ public final class NetSegments {
   private NetSegments() {}
 
   /** Lists the net segments that overlap {@code (from, to]}. */
-  static List<Segment> listNet(CatalogState state, long from, long to) {
+  public static List<Segment> listNet(CatalogState state, long from, long to) {
     return state.log().stream()
         .filter(segment -> segment.isNet() && segment.to() > from && segment.from() < to)
         .toList();

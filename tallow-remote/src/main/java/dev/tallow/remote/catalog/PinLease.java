@@ -55,7 +55,7 @@ public final class PinLease implements Closeable {
   }
 
   private boolean isOlderThan(Duration age) {
-    return renewalTime == null || clock.millis() - renewalTime >= age.toMillis();
+    return renewalTime == null || Math.abs(clock.millis() - renewalTime) >= age.toMillis();
   }
 
   /** Removes the pin, whichever process committed it. */

@@ -77,6 +77,10 @@ final class ReceivedLog {
               logEnd,
               sourceReleasedTo,
               new Gap(Gap.Cause.REPOSITORY_LOSS, message).assignId(update.getTime(), logEnd)));
+      // The lost commits may have completed these fulls, and an id must never get a second cut.
+      update.getState().listRunningFulls().stream()
+          .filter(full -> full.cut() == null && full.started() < sourceReleasedTo)
+          .forEach(full -> update.abort(full, Backup.State.FAILED, FullRecords.FAILURE_CAUSE));
     }
   }
 }

@@ -24,6 +24,7 @@ public final class Repository implements Catalog {
   private final CachedValue<List<TenantId>> tenants;
   private final IdleRanges idleRanges;
   private final HoldRecords holdRecords;
+  private final FullRecords fullRecords = new FullRecords();
   private final CompletedSteps completedSteps;
   private final Set<TenantId> erasedTenants = ConcurrentHashMap.newKeySet();
   private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
@@ -41,6 +42,10 @@ public final class Repository implements Catalog {
             clock, storage.notifications(), RepositoryLayout.TENANTS, this::readTenants);
     this.idleRanges = new IdleRanges(storage, erasedTenants, clock);
     this.completedSteps = new CompletedSteps(storage, erasedTenants, clock);
+  }
+
+  public FullRecords getFullRecords() {
+    return fullRecords;
   }
 
   public HoldRecords getHoldRecords() {
@@ -138,7 +143,7 @@ public final class Repository implements Catalog {
     return listErasedTenants().contains(tenant);
   }
 
-  Set<TenantId> listErasedTenants() throws IOException {
+  public Set<TenantId> listErasedTenants() throws IOException {
     tenants.get();
     return erasedTenants;
   }
@@ -164,7 +169,9 @@ public final class Repository implements Catalog {
   public TenantRepository open(TenantId tenant) {
     return openTenants.computeIfAbsent(
         tenant,
-        id -> new TenantRepository(id, storage, idleRanges, completedSteps, holdRecords, clock));
+        id ->
+            new TenantRepository(
+                id, storage, idleRanges, completedSteps, holdRecords, fullRecords, clock));
   }
 
   @Override

@@ -298,6 +298,11 @@ public record StandbyState(
         phase, epoch, watermark, target, replica, true, skipsLoads, error, progress);
   }
 
+  public StandbyState withPromotionCancelled() {
+    return new StandbyState(
+        phase, epoch, watermark, target, replica, false, false, error, progress);
+  }
+
   public StandbyState withLoadsSkipped() {
     return new StandbyState(
         phase, epoch, watermark, target, replica, promotionRequested, true, error, progress);

@@ -40,6 +40,7 @@ public final class TenantRepository implements TenantCatalog {
   private final Storage storage;
   private final IdleRanges idleRanges;
   private final HoldRecords holdRecords;
+  private final FullRecords fullRecords;
   private final InstantSource clock;
   private final FactAdvancedLog<TenantId, CatalogState, CatalogChange> log;
   private final ReferenceChecker references;
@@ -50,11 +51,13 @@ public final class TenantRepository implements TenantCatalog {
       IdleRanges idleRanges,
       CompletedSteps steps,
       HoldRecords holdRecords,
+      FullRecords fullRecords,
       InstantSource clock) {
     this.tenant = tenant;
     this.storage = storage;
     this.idleRanges = idleRanges;
     this.holdRecords = holdRecords;
+    this.fullRecords = fullRecords;
     this.clock = clock;
     this.references = new ReferenceChecker(storage.objects(), getDirectory());
     this.log =
@@ -288,7 +291,10 @@ public final class TenantRepository implements TenantCatalog {
   public void storeFull(String backupId, Backup.Stored stored, long storedBytes, long linkBytes)
       throws IOException {
     FullObjectChecker.requireObjects(this, backupId, stored);
-    commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
+    fullRecords.requireFirstCut(this, backupId, stored.cut(), clock.millis());
+    CatalogState state =
+        commit(update -> storeFull(update, backupId, stored, storedBytes, linkBytes));
+    fullRecords.recordFull(tenant, Chains.requireBackup(tenant, state, backupId), stored.cut());
   }
 
   void storeFull(
@@ -403,7 +409,9 @@ public final class TenantRepository implements TenantCatalog {
           long generation = previous == null ? garbage.generation() : previous.generation();
           update.add(
               new CatalogChange.SetPin(
-                  pinId, new Garbage.Pin(generation, update.getTime() + lease.toMillis())));
+                  pinId,
+                  new Garbage.Pin(
+                      generation, update.getTime() + lease.toMillis(), lease.toMillis())));
         });
   }
 

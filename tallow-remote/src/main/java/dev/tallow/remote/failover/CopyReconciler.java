@@ -122,7 +122,7 @@ public final class CopyReconciler {
           fence.promoted() && source != null
               ? Math.min(source.incarnation(), fence.incarnation())
               : fence.incarnation();
-      copies.freezeCopy(new TenantId(branch.name(), incarnation), epoch);
+      copies.freezeCopy(new TenantId(branch.name(), incarnation), epoch, branch);
     }
     branches.completeStep(branch, reserved, 0);
   }

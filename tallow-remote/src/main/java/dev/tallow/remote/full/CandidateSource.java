@@ -18,6 +18,8 @@ import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.store.TableLog;
+import dev.tallow.common.work.HeapBudget;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
@@ -59,6 +61,9 @@ final class CandidateSource implements Closeable {
    * An agent's chunk is at most twice the chunk size; a larger candidate is not worth repairing.
    */
   private static final int MAX_CANDIDATE_CHUNKS = 3;
+
+  /** Apart from {@link HeapBudget#RANGES}, whose holders may wait for HBase for minutes. */
+  private static final HeapBudget HEAP = new HeapBudget(Runtime.getRuntime().maxMemory() / 8);
 
   private final Storage storage;
   private final TenantCatalog catalog;
@@ -188,13 +193,15 @@ final class CandidateSource implements Closeable {
       Rows rows =
           image == null
               ? new Rows(storedCells)
-              : Rows.read(
-                  image.readAsOf(
-                      table.describeSnapshot(keys),
-                      complete ? CellCursor.of(storedCells) : chunks.read(keys),
-                      keys,
-                      getSpanKeys(table, range)),
-                  maxRawBytes);
+              : readRows(
+                  image,
+                  keys,
+                  () ->
+                      image.readAsOf(
+                          table.describeSnapshot(keys),
+                          complete ? CellCursor.of(storedCells) : chunks.read(keys),
+                          keys,
+                          getSpanKeys(table, range)));
       Candidate candidate =
           new Candidate(
               rows,
@@ -221,10 +228,12 @@ final class CandidateSource implements Closeable {
       TenantImage.TableImage image = findTable(getBasis(state, table), table).orElse(null);
       if (image != null) {
         KeyRange span = getSpanKeys(table, request.range());
-        return new ChainScan(context, image, request, getMaxRawBytes())
-            .buildChunks(
-                stored -> image.readAsOf(table.describeSnapshot(keys), stored, keys, span),
-                createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST));
+        try (var unused = reserveHeap(image, keys)) {
+          return new ChainScan(context, image, request, getMaxRawBytes())
+              .buildChunks(
+                  stored -> image.readAsOf(table.describeSnapshot(keys), stored, keys, span),
+                  createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST));
+        }
       }
     } catch (CorruptObjectException | FileNotFoundException e) {
       LOG.warn("full {} cannot confirm rows {}: {}", backupId, keys, e.toString());
@@ -270,8 +279,32 @@ final class CandidateSource implements Closeable {
     Optional<TenantImage.TableImage> image = findTable(getBasis(state, table), table);
     return image.isEmpty()
         ? new Rows(List.of())
-        : Rows.read(
-            image.get().read(keys, getSpanKeys(table, range), table.cut()), getMaxRawBytes());
+        : readRows(
+            image.get(),
+            keys,
+            () -> image.get().read(keys, getSpanKeys(table, range), table.cut()));
+  }
+
+  @FunctionalInterface
+  private interface CursorOpener {
+    CellCursor openCursor() throws IOException;
+  }
+
+  private Rows readRows(TenantImage.TableImage image, KeyRange keys, CursorOpener opener)
+      throws IOException {
+    try (var unused = reserveHeap(image, keys)) {
+      return Rows.read(opener.openCursor(), getMaxRawBytes());
+    }
+  }
+
+  /**
+   * Waits for the heap that merging a log with huge cells takes. Sessions bound all other merges.
+   */
+  private static HeapBudget.Reservation reserveHeap(TenantImage.TableImage image, KeyRange keys)
+      throws IOException {
+    long blockBytes = image.measureLargestLogBlock(keys);
+    return HEAP.reserveBytes(
+        blockBytes > TableLog.MAX_BLOCK_BYTES ? image.estimateCursorHeap(blockBytes) : 0);
   }
 
   /** Opens every cell that the chain's full and log have in {@code keys}. */

@@ -26,6 +26,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** Serves the full of a frozen copy. Any server may answer any request. Thread-safe. */
 public final class FailbackSource implements FailbackRemote {
@@ -59,20 +63,38 @@ public final class FailbackSource implements FailbackRemote {
                 table.getSplitKeys(),
                 table.divide(rangeBytes)));
       }
+      if (RegionQuota.isExceeded(image.getSettings(), tables)) {
+        tables =
+            RegionQuota.reduceRegions(
+                tables, readOrigin(full.tenant(), FailbackSource::mapSplitKeys).orElse(Map.of()));
+      }
       return new Plan(plan.cut(), image.getSettings(), tables);
     }
   }
 
+  private static Map<String, List<byte[]>> mapSplitKeys(TenantImage image) {
+    return image.getTables().stream()
+        .collect(
+            Collectors.toMap(
+                table -> table.getSchema().name(), TenantImage.TableImage::getSplitKeys));
+  }
+
   /** Returns the newest backed-up settings of the source that {@code branch} was promoted from. */
   public NamespaceSettings readOriginSettings(TenantId branch) throws IOException {
+    return readOrigin(branch, TenantImage::getSettings).orElse(NamespaceSettings.DEFAULT);
+  }
+
+  /** Applies {@code reader} to the newest cut of the origin of {@code branch}, if it has one. */
+  private <T> Optional<T> readOrigin(TenantId branch, Function<TenantImage, T> reader)
+      throws IOException {
     TenantId origin = Branches.requireFailover(branch, catalog.open(branch).getState()).origin();
     CatalogState state = catalog.open(origin).refresh();
     if (Chains.findNewestWindow(state).isEmpty()) {
-      return NamespaceSettings.DEFAULT;
+      return Optional.empty();
     }
     try (TenantImage image =
         TenantImages.open(storage, catalog.open(origin), Chains.planLatest(origin, state))) {
-      return image.getSettings();
+      return Optional.of(reader.apply(image));
     }
   }
 

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -29,6 +30,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -99,7 +101,18 @@ public final class FullServer implements FullRemote {
   }
 
   private List<FullCoordinator> listCoordinators(TenantId tenant) {
-    return running.values().stream().filter(full -> full.getId().tenant().equals(tenant)).toList();
+    return sortCoordinators(
+        running.values().stream().filter(full -> full.getId().tenant().equals(tenant)));
+  }
+
+  /** Backup ids have a random suffix, so hash order would randomize the order of storage calls. */
+  private static List<FullCoordinator> sortCoordinators(Stream<FullCoordinator> fulls) {
+    return fulls
+        .sorted(
+            Comparator.comparing(
+                FullCoordinator::getId,
+                Comparator.comparing(FullId::tenant).thenComparing(FullId::backupId)))
+        .toList();
   }
 
   /**
@@ -128,7 +141,7 @@ public final class FullServer implements FullRemote {
   @Override
   public List<Work> poll(Poll poll) {
     List<QueuedFull> fulls = new ArrayList<>();
-    for (FullCoordinator full : running.values()) {
+    for (FullCoordinator full : sortCoordinators(running.values().stream())) {
       FullId id = full.getId();
       try {
         if (ownership.owns(id.tenant().name())) {

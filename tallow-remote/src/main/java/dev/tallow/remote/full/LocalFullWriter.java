@@ -19,12 +19,31 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Stores a cut of a promoted copy as a full. */
-public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settings> settings) {
+/**
+ * Stores a cut of a promoted copy as a full. Concurrent fulls share a few permits round-robin, one
+ * chunk at a time, so a small one never waits for the end of a large one. Thread-safe.
+ */
+public final class LocalFullWriter {
+  /** The limit on concurrent calls of {@link #writeFull}. Each keeps one region's files open. */
+  public static final int MAX_OPEN_FULLS = 64;
+
   private static final String MANIFEST_PREFIX = "exact-manifest-";
+  private static final int PERMIT_COUNT = 4;
+
+  private final Storage storage;
+  private final CutSource source;
+  private final Supplier<Settings> settings;
+  private final Semaphore permits = new Semaphore(PERMIT_COUNT, true);
+
+  public LocalFullWriter(Storage storage, CutSource source, Supplier<Settings> settings) {
+    this.storage = storage;
+    this.source = source;
+    this.settings = settings;
+  }
 
   /** Whether a promoted copy's full is exact. Those of release 0.1.0 may hold later writes. */
   public static boolean isExact(Backup.Stored stored) {
@@ -38,13 +57,14 @@ public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settin
       throws IOException, InterruptedException {
     String tenant = catalog.getTenant().name();
     String directory = catalog.getFullDirectory(backupId);
+    permits.acquire();
     try {
       CutSource.Cut content = source.takeCut(tenant, catalog.getState().logEnd() + 1);
       long cut = content.time();
       List<FullManifest.TableBaseline> tables = new ArrayList<>();
       for (CutSource.Table table : content.tables()) {
         TableSnapshot snapshot = table.snapshot();
-        List<FullManifest.Chunk> chunks = writeChunks(catalog, directory, table);
+        List<FullManifest.Chunk> chunks = writeChunks(catalog, backupId, table);
         tables.add(
             new FullManifest.TableBaseline(
                 snapshot.schema(),
@@ -66,12 +86,14 @@ public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settin
               .sum();
       return new Result(new Backup.Stored(name, cut, cut), runBytes + manifest.length);
     } finally {
+      permits.release();
       source.deleteSnapshots(tenant);
     }
   }
 
   private List<FullManifest.Chunk> writeChunks(
-      TenantCatalog catalog, String directory, CutSource.Table table) throws IOException {
+      TenantCatalog catalog, String backupId, CutSource.Table table) throws IOException {
+    String directory = catalog.getFullDirectory(backupId);
     RunFormat format = storage.getRunFormat(catalog.getTenant());
     TableSnapshot snapshot = table.snapshot();
     List<FullManifest.Chunk> chunks = new ArrayList<>();
@@ -80,22 +102,48 @@ public record LocalFullWriter(Storage storage, CutSource source, Supplier<Settin
     try (CellCursor cells = new SnapshotReader(table.opener(), snapshot, KeyRange.ALL)) {
       ChunkCutter cutter =
           new ChunkCutter(cells, KeyRange.ALL, settings.get().get(FullSettings.CHUNK_SIZE));
-      for (ChunkCutter.Piece piece = cutter.nextPiece();
-          !piece.cells().isEmpty();
-          piece = cutter.nextPiece()) {
-        RunFormat.Encoded run = Rows.encode(format, snapshot.schema().name(), piece.cells());
-        storage.objects().create(directory + "/" + run.object().name(), run.content());
-        runs.add(run.object());
-        if (!piece.continues()) {
-          chunks.add(new FullManifest.Chunk(piece.keys(), List.copyOf(runs)));
-          runs.clear();
-        }
+      while (writePiece(cutter, format, snapshot, directory, runs, chunks)) {
         if (chunks.size() >= ChunkIndexes.CHUNK_COUNT) {
           indexes.add(new ChunkIndexes(storage, directory).writeIndex(chunks));
           chunks.clear();
         }
+        if (catalog
+            .getState()
+            .findBackup(backupId)
+            .filter(full -> full.state() == Backup.State.RUNNING)
+            .isEmpty()) {
+          throw new IOException("full " + backupId + " was cancelled while it was being stored");
+        }
+        permits.release();
+        permits.acquireUninterruptibly();
       }
     }
     return Stream.concat(indexes.stream(), chunks.stream()).toList();
+  }
+
+  /**
+   * Adds the next piece to {@code runs}, and moves those to {@code chunks} at the end of a chunk.
+   * Returns false after the last piece. No cell stays referenced while the caller awaits a permit.
+   */
+  private boolean writePiece(
+      ChunkCutter cutter,
+      RunFormat format,
+      TableSnapshot snapshot,
+      String directory,
+      List<ObjectRef> runs,
+      List<FullManifest.Chunk> chunks)
+      throws IOException {
+    ChunkCutter.Piece piece = cutter.nextPiece();
+    if (piece.cells().isEmpty()) {
+      return false;
+    }
+    RunFormat.Encoded run = Rows.encode(format, snapshot.schema().name(), piece.cells());
+    storage.objects().create(directory + "/" + run.object().name(), run.content());
+    runs.add(run.object());
+    if (!piece.continues()) {
+      chunks.add(new FullManifest.Chunk(piece.keys(), List.copyOf(runs)));
+      runs.clear();
+    }
+    return true;
   }
 }

@@ -153,6 +153,27 @@ final class MergedTableImage implements TenantImage.TableImage {
         : () -> null;
   }
 
+  @Override
+  public long measureLargestLogBlock(KeyRange range) throws IOException {
+    return listParts().stream()
+        .filter(part -> part.toPiece().range().overlaps(range))
+        .mapToLong(LogPart::maxBlockBytes)
+        .max()
+        .orElse(0);
+  }
+
+  /**
+   * A cursor has a block of a chunk and at least two of the log, and prefetches their successors.
+   */
+  @Override
+  public long estimateCursorHeap(long blockBytes) {
+    return 3 * (blockBytes + Math.max(2 * blockBytes, getOpenBlockLimit()));
+  }
+
+  private long getOpenBlockLimit() {
+    return inputs.exact() ? MAX_OPEN_BLOCK_BYTES : MAX_COMPARISON_BLOCK_BYTES;
+  }
+
   private CellCursor readRaw(
       CellCursor chunkCells, CellCursor logCells, Predicate<Cell> logFilter) {
     return CellCursors.merge(
@@ -176,7 +197,7 @@ final class MergedTableImage implements TenantImage.TableImage {
               span,
               inputs.opener().getFormat(),
               spillsBySpan.computeIfAbsent(span, key -> inputs.spill().createChild()),
-              inputs.exact() ? MAX_OPEN_BLOCK_BYTES : MAX_COMPARISON_BLOCK_BYTES);
+              getOpenBlockLimit());
       logsBySpan.put(span, log);
     }
     return log;

@@ -8,6 +8,7 @@ import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SortedRun;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
@@ -59,6 +60,30 @@ public final class TableChunks {
       indexes.put(entry.index().name(), chunks);
     }
     return chunks;
+  }
+
+  /**
+   * Returns the raw size of the largest block in the chunks of {@code keys}, without opening runs
+   * of up to {@code minRunBytes}.
+   */
+  public long measureLargestBlock(KeyRange keys, long minRunBytes) throws IOException {
+    long largestBytes = 0;
+    for (Chunk entry : listEntries(keys)) {
+      for (Chunk chunk : expandEntry(entry)) {
+        for (ObjectRef run : chunk.runs()) {
+          if (run.rawBytes() > minRunBytes && chunk.range().overlaps(keys)) {
+            largestBytes =
+                opener
+                    .open(chunk.resolveDirectory(directory), run, chunk.getOffset())
+                    .getBlocks()
+                    .stream()
+                    .mapToLong(RunFormat.Block::rawBytes)
+                    .reduce(largestBytes, Math::max);
+          }
+        }
+      }
+    }
+    return largestBytes;
   }
 
   public CellCursor read(KeyRange keys) throws IOException {

@@ -13,8 +13,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** One table's state after the operations applied so far. Truncation starts a new history. */
@@ -22,7 +24,7 @@ final class TableHistory {
   private final FullManifest.@Nullable TableBaseline baseline;
   private final String fullDirectory;
   private final long startTime;
-  private final List<byte[]> splitKeys;
+  private final NavigableSet<byte[]> splitKeys = new TreeSet<>(Arrays::compareUnsigned);
   private final Map<byte[], Long> familyStartTimes = new TreeMap<>(Arrays::compareUnsigned);
   private final List<Purge> purges = new ArrayList<>();
   private final List<RuleChange> ruleChanges = new ArrayList<>();
@@ -43,7 +45,7 @@ final class TableHistory {
     this.baseline = baseline;
     this.startTime = baseline.logFrom() + 1;
     this.schema = baseline.schema();
-    this.splitKeys = baseline.splitKeys();
+    this.splitKeys.addAll(baseline.splitKeys());
     this.enabled = baseline.enabled();
   }
 
@@ -53,7 +55,7 @@ final class TableHistory {
     this.fullDirectory = "";
     this.startTime = startTime;
     this.schema = schema;
-    this.splitKeys = splitKeys;
+    this.splitKeys.addAll(splitKeys);
   }
 
   FullManifest.@Nullable TableBaseline getBaseline() {
@@ -75,7 +77,20 @@ final class TableHistory {
   }
 
   List<byte[]> getSplitKeys() {
-    return splitKeys;
+    return List.copyOf(splitKeys);
+  }
+
+  /** Replaces the split keys inside {@code range} by its bounds. */
+  void defineRegion(KeyRange range) {
+    if (range.end().length == 0) {
+      splitKeys.tailSet(range.start()).clear();
+    } else {
+      splitKeys.subSet(range.start(), range.end()).clear();
+      splitKeys.add(range.end());
+    }
+    if (range.start().length > 0) {
+      splitKeys.add(range.start());
+    }
   }
 
   boolean isEnabled() {

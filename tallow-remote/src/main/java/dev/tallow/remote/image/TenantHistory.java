@@ -49,6 +49,8 @@ final class TenantHistory {
       }
     } else if (operation instanceof Operation.AlterTable alter) {
       update(alter.schema().name(), time, table -> table.alter(time, alter.schema()));
+    } else if (operation instanceof Operation.DefineRegion region) {
+      update(region.table(), time, table -> table.defineRegion(region.range()));
     } else if (operation instanceof Operation.SetTableEnabled set) {
       update(set.table(), time, table -> table.setEnabled(set.enabled()));
     } else if (operation instanceof Operation.TruncateTable truncate) {

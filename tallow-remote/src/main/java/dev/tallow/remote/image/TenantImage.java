@@ -76,6 +76,12 @@ public interface TenantImage extends Closeable {
         FullManifest.TableBaseline snapshot, CellCursor chunkCells, KeyRange range, KeyRange span)
         throws IOException;
 
+    /** Returns the raw size of the largest block in the log's parts that overlap {@code range}. */
+    long measureLargestLogBlock(KeyRange range) throws IOException;
+
+    /** Estimates the heap of a cursor whose largest block has {@code blockBytes} raw bytes. */
+    long estimateCursorHeap(long blockBytes);
+
     /** Frees the merged log of the spans that will not be read again. */
     void releaseSpans(Predicate<KeyRange> finished) throws IOException;
 

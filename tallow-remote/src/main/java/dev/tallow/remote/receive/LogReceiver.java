@@ -81,6 +81,10 @@ public final class LogReceiver {
   }
 
   public Shipment.Receipt receiveShipment(Shipment shipment, byte[] payload) throws IOException {
+    if (shipment.isConfirmedDrop()) {
+      appendLostDrop(shipment.tenant(), shipment.segments().get(0));
+      return new Shipment.Receipt(shipment.releasedTo(), false, true);
+    }
     if (catalog.isErased(shipment.tenant())) {
       for (Segment segment : shipment.segments()) {
         // A first drop precedes the ids of all successors.
@@ -91,7 +95,7 @@ public final class LogReceiver {
       }
       // The receipt lets the agent delete its copy.
       return new Shipment.Receipt(
-          shipment.segments().stream().mapToLong(Segment::to).max().orElse(0), false);
+          shipment.segments().stream().mapToLong(Segment::to).max().orElse(0), false, true);
     }
     TenantCatalog tenant = catalog.open(shipment.tenant());
     storeParts(tenant, shipment, payload);
@@ -141,6 +145,16 @@ public final class LogReceiver {
               .reduce(logEnd, Math::max);
     }
     return new Shipment.Receipt(logEnd, partsMissing, dropped);
+  }
+
+  /**
+   * Ends the log of {@code id} with a gap and {@code drop}, if the repository has it without one.
+   */
+  private void appendLostDrop(TenantId id, Segment drop) throws IOException {
+    requirePlausibleTime(id, drop.to());
+    if (catalog.listTenants().contains(id) && !catalog.open(id).refresh().dropped()) {
+      catalog.open(id).appendSegments(List.of(drop.withParts(List.of())), drop.from());
+    }
   }
 
   /**

@@ -102,9 +102,9 @@ public record DrillRunner(
     }
     try {
       if (drill.restoreId() == null) {
-        String id = submitRestore(catalog, namespace);
-        commitStep(catalog, drill, new Drill(drill.started(), id, null, null, false));
+        submitRestore(catalog, drill, namespace);
       } else {
+        restores.getStore().activatePreparedJob(drill.restoreId());
         verifyRestore(catalog, drill, restores.getJob(drill.restoreId()));
       }
     } catch (RefusedException | CorruptObjectException e) {
@@ -138,15 +138,19 @@ public record DrillRunner(
         && Chains.findNewestWindow(state).isPresent();
   }
 
-  private String submitRestore(TenantCatalog catalog, String namespace) throws IOException {
+  /** The drill's commit precedes the activation, so of several prepared jobs only one runs. */
+  private void submitRestore(TenantCatalog catalog, Drill drill, String namespace)
+      throws IOException {
+    // An earlier release activated its job first.
     for (RestoreStatus job : restores.listJobs()) {
       if (job.namespace().equals(namespace)) {
-        return job.id();
+        commitRestoreId(catalog, drill, job.id());
+        return;
       }
     }
     catalog.pin(PIN_ID, Restores.PIN_LEASE);
-    return restores
-        .submit(
+    RestoreSpec spec =
+        restores.prepareJob(
             new RestoreRequest(
                 catalog.getTenant().toString(),
                 null,
@@ -156,8 +160,23 @@ public record DrillRunner(
                 null,
                 KeyRange.ALL,
                 false,
-                RestoreRequest.Site.REMOTE))
-        .id();
+                RestoreRequest.Site.REMOTE),
+            JobDirectory.createId(clock.millis()));
+    restores.getStore().createPreparedSpec(spec);
+    if (commitRestoreId(catalog, drill, spec.id())) {
+      restores.getStore().activatePreparedJob(spec.id());
+    } else {
+      catalog.unpin(spec.id());
+      restores.getStore().deletePlan(spec.id());
+    }
+  }
+
+  /** Returns whether the drill has the job {@code id} afterwards. */
+  private static boolean commitRestoreId(TenantCatalog catalog, Drill drill, String id)
+      throws IOException {
+    Drill current =
+        commitStep(catalog, drill, new Drill(drill.started(), id, null, null, false)).drill();
+    return current != null && id.equals(current.restoreId());
   }
 
   private void verifyRestore(TenantCatalog catalog, Drill drill, RestoreStatus job)
@@ -275,9 +294,9 @@ public record DrillRunner(
     }
   }
 
-  private static void commitStep(TenantCatalog catalog, Drill previous, Drill next)
+  private static Controls commitStep(TenantCatalog catalog, Drill previous, Drill next)
       throws IOException {
-    catalog.updateControls(
+    return catalog.updateControls(
         controls -> previous.equals(controls.drill()) ? controls.withDrill(next) : controls);
   }
 }

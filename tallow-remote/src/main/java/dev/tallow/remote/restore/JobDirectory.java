@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -36,6 +37,8 @@ public final class JobDirectory<S> {
   private static final String OVERFLOW_SUFFIX = "f";
 
   private static final Pattern OVERFLOW_ID = Pattern.compile("r[0-9a-f]{17}" + OVERFLOW_SUFFIX);
+  private static final Pattern CREATED_ID =
+      Pattern.compile("r([0-9a-f]{11})[0-9a-f]{6}" + OVERFLOW_SUFFIX + "?");
 
   private final Storage storage;
   private final @Nullable Storage overflow;
@@ -63,6 +66,14 @@ public final class JobDirectory<S> {
   /** Returns a new id; ids sort by {@code time}. */
   public static String createId(long time) {
     return "r%011x%06x".formatted(time, ThreadLocalRandom.current().nextInt(1 << 24));
+  }
+
+  /** Whether {@link #createId} made {@code id} by {@code maxTime}, and no such job is stored. */
+  public boolean isOrphanedId(String id, long maxTime) throws IOException {
+    Matcher matcher = CREATED_ID.matcher(id);
+    return matcher.matches()
+        && Long.parseLong(matcher.group(1), 16) <= maxTime
+        && findSpec(id).isEmpty();
   }
 
   /** Returns the id under which the job {@code id} can be stored in the overflow storage. */
@@ -126,7 +137,7 @@ public final class JobDirectory<S> {
     return listRecentSpecs(filter, MAX_LISTED_JOBS);
   }
 
-  List<S> listRecentSpecs(Predicate<S> filter, int maxCount) throws IOException {
+  public List<S> listRecentSpecs(Predicate<S> filter, int maxCount) throws IOException {
     Set<String> activeIds = Set.copyOf(listActive());
     NavigableSet<String> ids = new TreeSet<>(activeIds);
     ids.addAll(listStored());

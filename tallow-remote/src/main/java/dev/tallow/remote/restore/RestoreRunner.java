@@ -9,6 +9,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.resolve.CellTtl;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.work.Stall;
+import dev.tallow.remote.image.TenantImage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
@@ -284,12 +285,15 @@ public final class RestoreRunner {
     RestoreLayout layout = restore.getLayout();
     RestoreLayout.Range range = layout.ranges().get(index);
     KeyRange span = layout.getSpan(range, listShare(spec.id(), layout));
-    CellCursor cells = restore.getTable(range.tableIndex()).read(range.rows(), span, spec.cut());
-    if (!spec.request().keepTtl()) {
-      cells = CellCursors.map(cells, CellTtl::removeTtl);
+    TenantImage.TableImage table = restore.getTable(range.tableIndex());
+    try (var unused = RangeHeap.reserveHeap(spec.request().site(), table, range.rows())) {
+      CellCursor cells = table.read(range.rows(), span, spec.cut());
+      if (!spec.request().keepTtl()) {
+        cells = CellCursors.map(cells, CellTtl::removeTtl);
+      }
+      RestoreTarget.Totals totals = restore.getTarget().load(spec, range.tableIndex(), cells);
+      return new RestoreJob.LoadRange(index, totals.rowCount(), totals.rawBytes());
     }
-    RestoreTarget.Totals totals = restore.getTarget().load(spec, range.tableIndex(), cells);
-    return new RestoreJob.LoadRange(index, totals.rowCount(), totals.rawBytes());
   }
 
   private RestoreJob.Change seal(OpenRestore restore) throws IOException {

@@ -51,6 +51,18 @@ public final class RestoreStore {
     }
   }
 
+  /** Stores the spec of a job that any server may activate later. */
+  void createPreparedSpec(RestoreSpec spec) throws IOException {
+    directory.createDocument(spec.id(), "prepared", spec);
+  }
+
+  /** Activates the prepared job {@code id}, unless it is active or has ended. */
+  void activatePreparedJob(String id) throws IOException {
+    if (directory.findSpec(id).isEmpty()) {
+      activate(readDocument(id, "prepared", RestoreSpec.class));
+    }
+  }
+
   RestorePlan readPlan(String id) throws IOException {
     return readDocument(id, "plan", RestorePlan.class);
   }

@@ -50,19 +50,23 @@ public final class Restores {
 
   /** As {@link #submit(RestoreRequest)}, under an {@code id} that no job has had. */
   public RestoreStatus submit(RestoreRequest request, String id) throws IOException {
+    RestoreSpec spec = prepareJob(request, id);
+    // If this fails, the job may still appear, so it keeps its pin.
+    context.store().activate(spec);
+    return RestoreJob.MACHINE.getInitialState().toStatus(spec, spec.started());
+  }
+
+  /** Pins and plans a job, which exists only once the result is activated. */
+  RestoreSpec prepareJob(RestoreRequest request, String id) throws IOException {
     TenantCatalog catalog = context.catalog().open(selectTenant(request));
     long started = context.clock().millis();
-    RestoreSpec spec;
     try {
-      spec = planJob(catalog, catalog.pin(id, PIN_LEASE), request, id, started);
+      return planJob(catalog, catalog.pin(id, PIN_LEASE), request, id, started);
     } catch (UnknownOutcomeException e) {
       // The repository refuses commits, as when it is full.
       String overflowId = context.store().getDirectory().findOverflowId(id).orElseThrow(() -> e);
-      spec = planJob(catalog, catalog.refresh(), request, overflowId, started);
+      return planJob(catalog, catalog.refresh(), request, overflowId, started);
     }
-    // If this fails, the job may still appear, so it keeps its pin.
-    context.store().activate(spec);
-    return RestoreJob.MACHINE.getInitialState().toStatus(spec, started);
   }
 
   /** Stores the job's plan, or else removes its pin. */

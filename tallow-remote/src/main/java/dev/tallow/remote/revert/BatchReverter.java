@@ -22,14 +22,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The source shows a later delete only until a major compaction; the log shows it for good. So a
  * write is planned from log that was current just before it, and is checked against the log that
- * includes it.
+ * includes it. Writes are bound to the regions that were open before that log was read, so none
+ * follows a truncation or drop that the log lacks.
  */
 final class BatchReverter {
   private static final int MAX_WRITE_ATTEMPTS = 10;
   private static final long MAX_LOG_AGE_MILLIS = 1000;
 
-  /** For each version delete, the plugin may read the whole row while its region's writes wait. */
-  private static final int MAX_SLICE_TOMBSTONE_COUNT = 16;
+  /** The plugin invalidates a table at 64 MiB, and also logs excess versions that a plan lacks. */
+  private static final long MAX_RESET_BYTES = 32 << 20;
 
   private final RevertContext context;
   private final RevertSpec spec;
@@ -37,8 +38,12 @@ final class BatchReverter {
   private final LogWait logWait;
   private final ChangedRows rows;
   private final TableSchema earlierSchema;
+  private final List<PreviousRevert> previousReverts;
+  private final RevertTarget.RowWriter writer;
   private RevertRange range;
   private RevertTarget.CurrentTable table;
+
+  /** When the log was last current; zero until the first write, which thus waits for the log. */
   private long refreshTime;
 
   /** The last divided row that was counted as changed. */
@@ -66,6 +71,8 @@ final class BatchReverter {
     this.earlierSchema = earlierSchema;
     this.range = range;
     this.table = readTable(spec, target);
+    this.previousReverts = PreviousRevert.listReverts(context.store(), spec);
+    this.writer = spec.mode() == RevertSpec.Mode.APPLY ? target.openWriter() : plans -> List.of();
   }
 
   private static RevertTarget.CurrentTable readTable(RevertSpec spec, RevertTarget target)
@@ -103,16 +110,21 @@ final class BatchReverter {
         }
       }
       Iterator<Boolean> results =
-          target.writeRows(plans.stream().filter(this::needsWrite).toList()).iterator();
+          writer.writeRows(plans.stream().filter(this::needsWrite).toList()).iterator();
       Map<Integer, RowRevert> written = new TreeMap<>();
-      List<Integer> changedMeanwhile = new ArrayList<>();
+      List<Integer> unfinished = new ArrayList<>();
       for (int index = 0; index < plans.size(); index++) {
         RowRevert plan = plans.get(index);
         if (needsWrite(plan) && !results.next()) {
-          changedMeanwhile.add(pending.get(index));
+          unfinished.add(pending.get(index));
           continue;
         }
-        totals = addSlice(totals, plan, pending.get(index));
+        if (plan.isPartial()) {
+          // The row's last plan counts this write by its tag.
+          unfinished.add(pending.get(index));
+        } else {
+          totals = addSlice(totals, plan, pending.get(index));
+        }
         if (needsWrite(plan)) {
           written.put(pending.get(index), plan);
         }
@@ -120,7 +132,7 @@ final class BatchReverter {
       if (!written.isEmpty()) {
         checkWrites(written);
       }
-      pending = changedMeanwhile;
+      pending = unfinished;
     }
     return Optional.of(totals);
   }
@@ -147,52 +159,35 @@ final class BatchReverter {
             : target.readRows(histories, table.schema());
     var bounds =
         new ColumnPlanner.Bounds(
-            spec.toTag(), rows.getLogEnd(), context.clock().millis(), table.maxCellBytes());
+            spec.toTag(),
+            rows.getLogEnd(),
+            context.clock().millis(),
+            table.maxCellBytes(),
+            spec.mode() == RevertSpec.Mode.APPLY ? MAX_RESET_BYTES : Long.MAX_VALUE,
+            previousReverts,
+            range.laterDropTimes());
     TableSchema families = range.selectFamilies(earlierSchema, table.schema());
-    List<RowRevert> plans =
-        Streams.zip(
-                histories.stream(),
-                current.stream(),
-                (history, row) -> ColumnPlanner.planRow(history, row, families, bounds))
-            .toList();
-    for (int index = 0; index < plans.size(); index++) {
-      if (!rows.isWholeRow(indexes.get(index))) {
-        requireFewTombstones(plans.get(index));
-      }
-    }
-    return plans;
+    return Streams.zip(
+            histories.stream(),
+            current.stream(),
+            (history, row) -> ColumnPlanner.planRow(history, row, families, bounds))
+        .toList();
   }
 
-  private static void requireFewTombstones(RowRevert slice) {
-    if (slice.tombstones().size() > MAX_SLICE_TOMBSTONE_COUNT) {
-      throw RowReader.refuseRow(
-          slice.row(),
-          "is too large for one write and needs over %d version deletes"
-              .formatted(MAX_SLICE_TOMBSTONE_COUNT));
-    }
-  }
-
-  /** Deletes the puts that a client's delete, truncation or drop preceded, by row index. */
+  /** Deletes the puts that a client's delete preceded, by row index. */
   private void checkWrites(Map<Integer, RowRevert> written) throws IOException {
     long plannedEnd = rows.getLogEnd();
     CatalogState state = logWait.waitForCurrentLog(spec);
     rows.extendLog(state);
-    boolean isCleared = state.dropped() || RevertRange.clearsTableAfter(spec, state, plannedEnd);
     List<RowRevert> deletions = new ArrayList<>();
     written.forEach(
         (index, row) ->
             deletions.add(
-                isCleared
-                    ? OvertakenPuts.planDeletionOfAll(row, table.schema(), spec.toTag())
-                    : OvertakenPuts.planDeletion(
-                        row,
-                        rows.getHistory(index, range),
-                        plannedEnd,
-                        table.schema(),
-                        spec.toTag())));
+                OvertakenPuts.planDeletion(
+                    row, rows.getHistory(index, range), plannedEnd, table.schema(), spec.toTag())));
     deletions.removeIf(row -> !row.hasWrites());
     if (!deletions.isEmpty() && target.findTable().isPresent()) {
-      target.writeRows(deletions);
+      writer.writeRows(deletions);
     }
     applyState(state);
   }

@@ -25,7 +25,6 @@ import java.util.stream.Stream;
 
 /** Reads the rows that a revert's range changed from the repository, in ascending order. */
 final class ChangedRows implements Closeable {
-  private static final int BATCH_ROW_COUNT = 1000;
   private static final long BATCH_BYTES = 4 << 20;
   private static final int BATCH_CELL_COUNT = 50_000;
   private static final long MAX_LATEST_MILLIS = 20_000;
@@ -118,7 +117,7 @@ final class ChangedRows implements Closeable {
   }
 
   /** Moves to the next rows, and returns their number; zero at the end. A divided row ends one. */
-  int readBatch() throws IOException {
+  int readBatch(int maxRowCount) throws IOException {
     Optional<Cell> nextColumn = findNextColumn();
     batch.clear();
     var readers = new RowSlice.Readers(earlier, reverted, List.of(later, recent, latest));
@@ -128,7 +127,7 @@ final class ChangedRows implements Closeable {
     }
     long bytes = 0;
     long cellCount = 0;
-    while (batch.size() < BATCH_ROW_COUNT && bytes < BATCH_BYTES && cellCount < BATCH_CELL_COUNT) {
+    while (batch.size() < maxRowCount && bytes < BATCH_BYTES && cellCount < BATCH_CELL_COUNT) {
       Optional<byte[]> clearedRow =
           clearedFamilies.isEmpty() ? Optional.empty() : earlier.findNextRow();
       byte[] row =

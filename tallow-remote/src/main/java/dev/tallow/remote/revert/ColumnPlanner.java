@@ -6,7 +6,9 @@ import static dev.tallow.remote.revert.Tombstones.masks;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Range;
+import com.google.common.collect.Sets;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.TableSchema;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -44,19 +47,30 @@ final class ColumnPlanner {
    *
    * @param range the reverted range
    * @param logEnd the columns' later logs have every change up to this time
+   * @param maxResetBytes bounds the versions that the plugin logs with one write
+   * @param laterDropTimes see {@link RevertRange}
    */
-  record Bounds(RevertTag range, long logEnd, long now, long maxCellBytes) {}
+  record Bounds(
+      RevertTag range,
+      long logEnd,
+      long now,
+      long maxCellBytes,
+      long maxResetBytes,
+      List<PreviousRevert> previousReverts,
+      Multimap<ByteBuffer, Long> laterDropTimes) {}
 
   private ColumnPlanner(
       RowHistory.Column history,
       Map<Cell, RevertTag> revertTags,
+      List<PreviousRevert> previousReverts,
       TableSchema.Family family,
       RevertTarget.CurrentRow current,
       Bounds bounds) {
     this.history = history;
     this.family = family;
     this.later =
-        LaterChanges.analyzeLog(history, revertTags, bounds.range(), family.newVersionBehavior());
+        LaterChanges.analyzeLog(
+            history, revertTags, previousReverts, bounds.range(), family.newVersionBehavior());
     this.bounds = bounds;
     // Only a bulk load writes at Long.MAX_VALUE, and only a truncation or drop removes such a put.
     boolean storesGreatest = current.stored().stream().anyMatch(ColumnPlanner::isGreatestPut);
@@ -76,6 +90,11 @@ final class ColumnPlanner {
     ColumnIndex stored = new ColumnIndex(current.stored());
     List<ColumnRevert> columns = new ArrayList<>();
     RowRevert.Marker marker = null;
+    long resetBytes = 0;
+    List<PreviousRevert> previousReverts =
+        bounds.previousReverts().stream()
+            .filter(revert -> revert.rows().contains(history.row()))
+            .toList();
     for (RowHistory.Column column : history.columns()) {
       TableSchema.Family family = schema.findFamily(column.family()).orElse(null);
       if (family == null) {
@@ -86,17 +105,38 @@ final class ColumnPlanner {
               visible.listCells(column.family(), column.qualifier()),
               stored.listCells(column.family(), column.qualifier()));
       ColumnPlanner planner =
-          new ColumnPlanner(column, history.revertTags(), family, cells, bounds);
+          new ColumnPlanner(column, history.revertTags(), previousReverts, family, cells, bounds);
       ColumnRevert plan = planner.planColumn().orElse(null);
       if (plan == null) {
         continue;
       }
+      long addedBytes = planner.estimateResetBytes(plan);
+      if (resetBytes > 0 && addedBytes > 0 && resetBytes + addedBytes > bounds.maxResetBytes()) {
+        return RowRevert.of(history.row(), columns, bounds.range(), marker).asPartial();
+      }
+      resetBytes += addedBytes;
       columns.add(plan);
       if (marker == null && plan.hasWrites() && canDeleteVersions(family, column.qualifier())) {
         marker = new RowRevert.Marker(plan, planner.findUnusedTimestamp(plan));
       }
     }
     return RowRevert.of(history.row(), columns, bounds.range(), marker);
+  }
+
+  /**
+   * The plugin logs a column's versions with a version delete, or a put under NEW_VERSION_BEHAVIOR.
+   */
+  private long estimateResetBytes(ColumnRevert plan) {
+    if (family.newVersionBehavior() ? !plan.hasWrites() : plan.deletedTimestamps().isEmpty()) {
+      return 0;
+    }
+    Set<Long> storedTimestamps = listPutTimestamps(stored);
+    Map<Long, Integer> sizesByTimestamp = new HashMap<>();
+    listPuts(history.revertedLog(), history.laterLog()).stream()
+        .filter(put -> storedTimestamps.contains(put.timestamp()))
+        .forEach(put -> sizesByTimestamp.merge(put.timestamp(), put.rawSize(), Math::max));
+    earlier.forEach(put -> sizesByTimestamp.merge(put.timestamp(), put.rawSize(), Math::max));
+    return sizesByTimestamp.values().stream().mapToLong(Integer::longValue).sum();
   }
 
   /** Returns a timestamp at which a version tombstone masks nothing. */
@@ -110,26 +150,29 @@ final class ColumnPlanner {
   }
 
   private Optional<ColumnRevert> planColumn() {
-    if (later.isReverted()) {
+    if (later.isReverted()
+        || !bounds.laterDropTimes().get(ByteBuffer.wrap(family.name())).stream()
+            .allMatch(later.undoneTimes()::contains)) {
       return Optional.empty();
     }
     if (history.isOversized()
-        || history.revertedLog().stream()
+        || listPuts(history.revertedLog(), later.undonePuts()).stream()
             .anyMatch(put -> isGreatestPut(put) && !hasVersion(history.earlier(), put))) {
       return Optional.of(createPlan(ColumnRevert.Outcome.UNWRITABLE, List.of(), Set.of()));
     }
     List<Cell> unloggedTombstones = listUnloggedTombstones();
+    List<Cell> allLaterPuts = later.listRemainingPuts();
+    List<Cell> laterPuts =
+        allLaterPuts.stream()
+            .filter(put -> !CellTtl.isExpired(put, bounds.now()) || hasVersion(visible, put))
+            .toList();
     List<Cell> remaining =
-        later
-            .listRemainingVersions(
-                earlier, family.newVersionBehavior() ? family.maxVersions() : Integer.MAX_VALUE)
-            .stream()
+        listRemainingVersions(laterPuts.size() < allLaterPuts.size()).stream()
             .filter(put -> !isMasked(put.timestamp(), unloggedTombstones))
             .toList();
     List<Cell> expected = selectVisible(remaining);
-    List<Cell> laterPuts = later.listRemainingPuts();
     if ((isVisible(expected) && isVisible(selectVisible(mergeVersions(remaining, laterPuts))))
-        || isRangeSuperseded(laterPuts)) {
+        || isRangeSuperseded(allLaterPuts)) {
       return Optional.empty();
     }
     ColumnRevert plan =
@@ -145,6 +188,21 @@ final class ColumnPlanner {
         breaksReads || plan.puts().stream().anyMatch(put -> put.rawSize() > bounds.maxCellBytes())
             ? createPlan(ColumnRevert.Outcome.UNWRITABLE, List.of(), Set.of())
             : plan);
+  }
+
+  /** A version that a later put displaced does not return because that put has expired. */
+  private List<Cell> listRemainingVersions(boolean hasExpiredLaterPut) {
+    Set<VersionContent> visibleContents = Set.copyOf(listContents(visible));
+    Set<Cell> undisplaced = Sets.newIdentityHashSet();
+    undisplaced.addAll(later.listRemainingVersions(earlier, family.maxVersions()));
+    return later.listRemainingVersions(earlier, Integer.MAX_VALUE).stream()
+        .filter(
+            put ->
+                undisplaced.contains(put)
+                    || (hasExpiredLaterPut
+                        ? visibleContents.contains(getContent(put))
+                        : !family.newVersionBehavior()))
+        .toList();
   }
 
   /** Under NEW_VERSION_BEHAVIOR, HBase cannot read a version tombstone of the empty qualifier. */
@@ -264,7 +322,7 @@ final class ColumnPlanner {
   private ColumnRevert planBelowLaterWrite(List<Cell> expected, List<Cell> laterPuts) {
     Set<Long> deleted = listRemovableTimestamps();
     deleted.removeAll(listPutTimestamps(earlier, laterPuts));
-    Set<Content> expectedContents = Set.copyOf(listContents(expected));
+    Set<VersionContent> expectedContents = Set.copyOf(listContents(expected));
     for (Cell put : visible) {
       boolean isUndone =
           hasVersion(later.undonePuts(), put)
@@ -391,14 +449,11 @@ final class ColumnPlanner {
         0);
   }
 
-  /** What a revert restores of a version. */
-  private record Content(ByteBuffer value, long expiryTime) {}
-
-  private Content getContent(Cell put) {
-    return new Content(ByteBuffer.wrap(put.value()), CellTtl.computeExpiryTime(put, family));
+  private VersionContent getContent(Cell put) {
+    return VersionContent.of(put, family);
   }
 
-  private List<Content> listContents(List<Cell> puts) {
+  private List<VersionContent> listContents(List<Cell> puts) {
     return puts.stream().map(this::getContent).toList();
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.remote.revert;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -14,8 +15,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one column's log after the reverted range means.
@@ -27,6 +30,7 @@ import java.util.TreeMap;
  * @param writes the puts and tombstones that stay, in commit order
  * @param undonePuts the puts of such reverts, and the puts that they undid
  * @param repeatedPuts the versions that the log has again without a write
+ * @param undoneTimes the commit times whose changes such reverts have undone
  * @param isReverted whether reverts, one of them from an earlier time, have undone the whole range
  */
 record LaterChanges(
@@ -34,12 +38,29 @@ record LaterChanges(
     List<Cell> writes,
     List<Cell> undonePuts,
     List<Cell> repeatedPuts,
+    RangeSet<Long> undoneTimes,
     boolean isReverted) {
+
+  /**
+   * The column's cells in one WAL entry; none for a revert that wrote nothing to the column.
+   *
+   * @param revertedTimes the commit times that it undoes; empty for a client's write
+   */
+  private record Change(
+      long commitTime, @Nullable RevertTag tag, List<Cell> cells, RangeSet<Long> revertedTimes) {
+    Change(long commitTime, @Nullable RevertTag tag, List<Cell> cells) {
+      this(commitTime, tag, cells, TreeRangeSet.create());
+      if (tag != null) {
+        revertedTimes.add(Range.openClosed(tag.from(), tag.to()));
+      }
+    }
+  }
 
   /** {@code revertTags} has the tags of the row's WAL entries, by the commit order of a cell. */
   static LaterChanges analyzeLog(
       RowHistory.Column column,
       Map<Cell, RevertTag> revertTags,
+      List<PreviousRevert> previousReverts,
       RevertTag range,
       boolean newVersionBehavior) {
     List<Cell> repeatedPuts = new ArrayList<>(column.uncovered());
@@ -59,32 +80,71 @@ record LaterChanges(
     List<Cell> undonePuts = new ArrayList<>();
     RangeSet<Long> undoneTimes = TreeRangeSet.create();
     RangeSet<Long> earlierRanges = TreeRangeSet.create();
-    for (Map.Entry<Cell, List<Cell>> entry : entries.descendingMap().entrySet()) {
-      RevertTag tag = revertTags.get(entry.getKey());
-      boolean isUndone = undoneTimes.contains(entry.getKey().commitTime());
+    for (Change change : Lists.reverse(listChanges(entries, revertTags, previousReverts))) {
+      RevertTag tag = change.tag();
+      boolean isUndone = undoneTimes.contains(change.commitTime());
       if (tag != null && !isUndone && tag.from() >= range.from()) {
-        undoneTimes.add(Range.openClosed(tag.from(), tag.to()));
+        undoneTimes.addAll(change.revertedTimes());
         isUndone = true;
       }
       if (isUndone) {
-        entry.getValue().stream()
+        change.cells().stream()
             .filter(cell -> cell.type() == CellType.PUT)
             .forEach(undonePuts::add);
       } else {
         if (tag != null && tag.to() >= range.from()) {
           earlierRanges.add(Range.openClosed(tag.from(), tag.to()));
         }
-        writes.addAll(entry.getValue());
+        writes.addAll(change.cells());
       }
     }
-    undoneTimes.addAll(earlierRanges);
+    RangeSet<Long> revertedTimes = TreeRangeSet.create(undoneTimes);
+    revertedTimes.addAll(earlierRanges);
     boolean isReverted =
         !earlierRanges.isEmpty()
-            && undoneTimes.encloses(Range.openClosed(range.from(), range.to()));
+            && revertedTimes.encloses(Range.openClosed(range.from(), range.to()));
     // A tombstone masks the puts of its own WAL entry.
     Comparator<Cell> commitOrder = Cell::compareCommitOrder;
     writes.sort(commitOrder.thenComparing(Tombstones::isTombstone));
-    return new LaterChanges(revertedWrites, writes, undonePuts, repeatedPuts, isReverted);
+    return new LaterChanges(
+        revertedWrites, writes, undonePuts, repeatedPuts, undoneTimes, isReverted);
+  }
+
+  /** Returns the column's changes in commit order. */
+  private static List<Change> listChanges(
+      NavigableMap<Cell, List<Cell>> entries,
+      Map<Cell, RevertTag> revertTags,
+      List<PreviousRevert> previousReverts) {
+    List<Change> changes = new ArrayList<>();
+    entries.forEach(
+        (key, cells) -> changes.add(new Change(key.commitTime(), revertTags.get(key), cells)));
+    for (PreviousRevert revert : previousReverts) {
+      if (changes.stream()
+          .map(Change::tag)
+          .filter(Objects::nonNull)
+          .noneMatch(revert.tag()::hasSameJob)) {
+        changes.add(new Change(revert.endTime(), revert.tag(), List.of()));
+      }
+    }
+    changes.sort(Comparator.comparingLong(Change::commitTime));
+    for (int index = 0; index < changes.size(); index++) {
+      Change change = changes.get(index);
+      if (change.tag() != null && change.cells().isEmpty()) {
+        // A repetition has no effect of its own, which would outlast an undo of the first job.
+        change.revertedTimes().removeAll(listRevertedTimes(changes.subList(0, index)));
+      }
+    }
+    return changes;
+  }
+
+  private static RangeSet<Long> listRevertedTimes(List<Change> changes) {
+    RangeSet<Long> times = TreeRangeSet.create();
+    for (Change change : Lists.reverse(changes)) {
+      if (!times.contains(change.commitTime())) {
+        times.addAll(change.revertedTimes());
+      }
+    }
+    return times;
   }
 
   /** Groups {@code log} by WAL entry, and moves its repetitions to {@code repeatedPuts}. */

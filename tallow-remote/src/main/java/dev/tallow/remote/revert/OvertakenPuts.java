@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -32,25 +31,11 @@ final class OvertakenPuts {
         logs.put(column.earlier().get(0), column.laterLog());
       }
     }
-    return planDeletion(
-        written,
-        schema,
-        tag,
-        put -> followsDelete(put, logs.getOrDefault(put, List.of()), plannedEnd));
-  }
-
-  /** Deletes every put of {@code written}, because its table was truncated meanwhile. */
-  static RowRevert planDeletionOfAll(RowRevert written, TableSchema schema, RevertTag tag) {
-    return planDeletion(written, schema, tag, put -> true);
-  }
-
-  private static RowRevert planDeletion(
-      RowRevert written, TableSchema schema, RevertTag tag, Predicate<Cell> isOvertaken) {
     List<ColumnRevert> columns = new ArrayList<>();
     for (ColumnRevert column : written.columns()) {
       Set<Long> timestamps =
           column.puts().stream()
-              .filter(isOvertaken)
+              .filter(put -> followsDelete(put, logs.getOrDefault(put, List.of()), plannedEnd))
               .map(Cell::timestamp)
               .collect(Collectors.toSet());
       if (!timestamps.isEmpty()

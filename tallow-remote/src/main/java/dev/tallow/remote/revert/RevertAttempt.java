@@ -23,18 +23,25 @@ final class RevertAttempt {
   private final RevertSpec spec;
   private final PinLease pin;
   private final JobDeadlines deadlines;
+  private final BatchLimit batchLimit;
   private final TenantCatalog catalog;
   private final RevertTarget target;
   private RevertJob job;
 
   RevertAttempt(
-      LogWait logWait, RevertSpec spec, RevertJob job, PinLease pin, JobDeadlines deadlines) {
+      LogWait logWait,
+      RevertSpec spec,
+      RevertJob job,
+      PinLease pin,
+      JobDeadlines deadlines,
+      BatchLimit batchLimit) {
     this.logWait = logWait;
     this.context = logWait.context();
     this.spec = spec;
     this.job = job;
     this.pin = pin;
     this.deadlines = deadlines;
+    this.batchLimit = batchLimit;
     this.catalog = context.catalog().open(spec.tenant());
     this.target = context.targets().apply(spec);
   }
@@ -62,9 +69,9 @@ final class RevertAttempt {
                 .formatted(spec.table(), Instant.ofEpochMilli(spec.from())));
       }
       boolean changesSchema =
-          spec.mode() == RevertSpec.Mode.APPLY && !range.clearedFamilies().isEmpty();
+          spec.mode() == RevertSpec.Mode.APPLY && !range.listRecreatedFamilies().isEmpty();
       if (changesSchema) {
-        target.prepareTable(table.getSchema(), table.getSplitKeys(), range.clearedFamilies());
+        target.prepareTable(table.getSchema(), table.getSplitKeys(), range.listRecreatedFamilies());
       }
       if (revertRows(state, table, range)) {
         if (changesSchema) {
@@ -107,12 +114,21 @@ final class RevertAttempt {
       BatchReverter reverter =
           new BatchReverter(logWait, spec, target, rows, table.getSchema(), range);
       RevertTotals totals = job.totals();
-      for (int rowCount = rows.readBatch(); rowCount > 0; rowCount = rows.readBatch()) {
+      for (int rowCount = rows.readBatch(batchLimit.getRowCount());
+          rowCount > 0;
+          rowCount = rows.readBatch(batchLimit.getRowCount())) {
         // The job may have been cancelled, or continued elsewhere while this server was paused.
         if (!context.ownership().owns(spec.id()) || !context.store().readJob(spec).continues(job)) {
           return false;
         }
-        Optional<RevertTotals> result = reverter.revertBatch(rowCount, totals, this::beginWrite);
+        Optional<RevertTotals> result;
+        try {
+          result = reverter.revertBatch(rowCount, totals, this::beginWrite);
+        } catch (RevertTarget.ThrottledException e) {
+          batchLimit.recordThrottling(rowCount);
+          throw e;
+        }
+        batchLimit.recordSuccess();
         if (result.isEmpty()) {
           return false;
         }

@@ -1,5 +1,7 @@
 package dev.tallow.remote.revert;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import com.google.common.collect.Sets;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
@@ -12,6 +14,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.RestorePlan;
 import dev.tallow.remote.image.TenantImage;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,13 +27,14 @@ import java.util.stream.Stream;
  * What the schema operations in and after the reverted range mean for a revert.
  *
  * @param clearedFamilies the families whose cells a drop or truncation in the range removed
- * @param excludedFamilies the families that were dropped after the range, and stay as they are
+ * @param laterDropTimes when each family was dropped after the range. It stays as it is, unless
+ *     other reverts have undone those drops.
  * @param uncoveredStores the raised limits in and after the range, which log old cells again
  * @param dropsTable whether the range dropped the table
  */
 record RevertRange(
     Set<byte[]> clearedFamilies,
-    Set<byte[]> excludedFamilies,
+    Multimap<ByteBuffer, Long> laterDropTimes,
     List<TimedOperation> uncoveredStores,
     boolean dropsTable,
     List<String> warnings) {
@@ -73,8 +77,8 @@ record RevertRange(
   static RevertRange analyzeLog(RevertSpec spec, CatalogState state, TableSchema schema) {
     requireSourceTenant(spec.tenant(), state);
     Set<byte[]> cleared = new TreeSet<>(Arrays::compareUnsigned);
-    Set<byte[]> excluded = new TreeSet<>(Arrays::compareUnsigned);
-    Set<byte[]> familiesAtEnd = listFamilies(schema);
+    Multimap<ByteBuffer, Long> laterDropTimes = ArrayListMultimap.create();
+    Set<byte[]> families = listFamilies(schema);
     Set<String> warnings = new TreeSet<>();
     List<TimedOperation> uncoveredStores = new ArrayList<>();
     boolean dropsTable = false;
@@ -93,26 +97,27 @@ record RevertRange(
         cleared.addAll(listFamilies(schema));
         if (operation instanceof Operation.DropTable) {
           dropsTable = true;
-          familiesAtEnd.clear();
+          families.clear();
         }
       } else if (operation instanceof Operation.UncoverCells) {
         uncoveredStores.add(timed);
-      } else if (operation instanceof Operation.CreateTable create && isReverted) {
-        familiesAtEnd = listFamilies(create.schema());
+      } else if (operation instanceof Operation.CreateTable create) {
+        families = listFamilies(create.schema());
       } else if (operation instanceof Operation.AlterTable alter) {
         Set<byte[]> remaining = listFamilies(alter.schema());
         if (isReverted) {
           cleared.addAll(Sets.difference(listFamilies(schema), remaining));
-          familiesAtEnd = remaining;
           warnings.add(
               "the range alters the table; dropped families return, but other attributes stay as they are, with any cells that they hide");
         } else {
-          excluded.addAll(Sets.difference(familiesAtEnd, remaining));
+          Sets.difference(families, remaining)
+              .forEach(family -> laterDropTimes.put(ByteBuffer.wrap(family), timed.commitTime()));
         }
+        families = remaining;
       }
     }
-    excluded.forEach(cleared::remove);
-    return new RevertRange(cleared, excluded, uncoveredStores, dropsTable, List.copyOf(warnings));
+    return new RevertRange(
+        cleared, laterDropTimes, uncoveredStores, dropsTable, List.copyOf(warnings));
   }
 
   /** Whether {@code cell} is an old one that a raised limit logged again, and not a write. */
@@ -125,16 +130,10 @@ record RevertRange(
                     && store.contains(cell));
   }
 
-  /** Whether the log has a drop or truncation of the table after {@code time}. */
-  static boolean clearsTableAfter(RevertSpec spec, CatalogState state, long time) {
-    return state.listSegments(time, state.logEnd()).stream()
-        .flatMap(segment -> segment.operations().stream())
-        .filter(timed -> timed.commitTime() > time)
-        .map(TimedOperation::operation)
-        .anyMatch(
-            operation ->
-                operation.equals(new Operation.DropTable(spec.table()))
-                    || operation.equals(new Operation.TruncateTable(spec.table())));
+  /** Returns the families that the revert creates if they are missing. */
+  Set<byte[]> listRecreatedFamilies() {
+    return Sets.filter(
+        clearedFamilies, family -> !laterDropTimes.containsKey(ByteBuffer.wrap(family)));
   }
 
   /** Returns the families to revert, with the rules that they have or will have at the source. */
@@ -147,9 +146,8 @@ record RevertRange(
                 earlier.families().stream()
                     .filter(
                         family ->
-                            clearedFamilies.contains(family.name())
+                            listRecreatedFamilies().contains(family.name())
                                 && current.findFamily(family.name()).isEmpty()))
-            .filter(family -> !excludedFamilies.contains(family.name()))
             .toList());
   }
 

@@ -28,6 +28,7 @@ public final class RevertRunner {
   private final LogWait logWait;
   private final JobDeadlines deadlines;
   private final Map<String, Long> firstFailureTimes = new ConcurrentHashMap<>();
+  private final Map<String, BatchLimit> batchLimits = new ConcurrentHashMap<>();
 
   /** {@code sealRequester} asks the source to ship a tenant's newest log early. */
   public RevertRunner(RevertContext context, Consumer<String> sealRequester) {
@@ -46,6 +47,7 @@ public final class RevertRunner {
         store.getDirectory().listActive().stream().filter(context.ownership()::owns).toList();
     deadlines.retainJobs(ids);
     firstFailureTimes.keySet().retainAll(ids);
+    batchLimits.keySet().retainAll(ids);
     return ids;
   }
 
@@ -67,7 +69,8 @@ public final class RevertRunner {
       try {
         // Log that is overdue counts as a failed attempt.
         if (logWait.hasLog(spec, catalog.refresh(), Math.max(spec.to(), spec.started()))) {
-          new RevertAttempt(logWait, spec, job, pin, deadlines).runJob();
+          BatchLimit batchLimit = batchLimits.computeIfAbsent(id, key -> new BatchLimit());
+          new RevertAttempt(logWait, spec, job, pin, deadlines, batchLimit).runJob();
         }
       } catch (IOException | RuntimeException e) {
         if (!maybeFailJob(spec, e)) {

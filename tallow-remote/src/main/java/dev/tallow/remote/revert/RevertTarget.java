@@ -23,6 +23,15 @@ public interface RevertTarget {
   /** The table's schema, and the largest {@link Cell#rawSize} that a put may have. */
   record CurrentTable(TableSchema schema, long maxCellBytes) {}
 
+  /** A quota's throttle has rejected a read or write, and each of its retries. */
+  final class ThrottledException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    public ThrottledException(String table, IOException cause) {
+      super("a throttle rejects the requests to table " + table, cause);
+    }
+  }
+
   /** Returns empty if the table does not exist, and refuses a disabled one. */
   Optional<CurrentTable> findTable() throws IOException;
 
@@ -42,9 +51,16 @@ public interface RevertTarget {
   /** Blocks until writes of {@code byteCount} bytes fit the link's budget. */
   void reserveBytes(long byteCount) throws IOException;
 
-  /**
-   * Changes each row atomically, if the columns that it restores or empties still have their {@link
-   * ColumnRevert#currentValue}. Returns for each row whether it was changed.
-   */
-  List<Boolean> writeRows(List<RowRevert> rows) throws IOException;
+  /** Returns a writer that fails for a region that opens after this call. */
+  RowWriter openWriter() throws IOException;
+
+  /** Writes to the regions that the table had at one time. */
+  @FunctionalInterface
+  interface RowWriter {
+    /**
+     * Changes each row atomically, if the columns that it restores or empties still have their
+     * {@link ColumnRevert#currentValue}. Returns for each row whether it was changed.
+     */
+    List<Boolean> writeRows(List<RowRevert> rows) throws IOException;
+  }
 }

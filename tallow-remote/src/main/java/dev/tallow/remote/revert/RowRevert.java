@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  * The columns of one row that differ from their content before the reverted range.
  *
  * @param tombstones one for each deleted version; without any, one that only carries the tag
+ * @param isPartial whether more columns remain, which would make the write too large
  */
-public record RowRevert(byte[] row, List<ColumnRevert> columns, List<Cell> tombstones) {
+public record RowRevert(
+    byte[] row, List<ColumnRevert> columns, List<Cell> tombstones, boolean isPartial) {
   /** The key of a tombstone that masks no version. */
   public record Marker(ColumnRevert column, long timestamp) {}
 
@@ -30,7 +32,11 @@ public record RowRevert(byte[] row, List<ColumnRevert> columns, List<Cell> tombs
     if (tombstones.isEmpty() && marker != null) {
       tombstones.add(tag.createTombstone(row, marker.column(), marker.timestamp()));
     }
-    return new RowRevert(row, columns, tombstones);
+    return new RowRevert(row, columns, tombstones, false);
+  }
+
+  RowRevert asPartial() {
+    return new RowRevert(row, columns, tombstones, true);
   }
 
   boolean hasWrites() {

@@ -3,8 +3,10 @@ package dev.tallow.remote.standby;
 import com.google.common.collect.Sets;
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -64,6 +66,9 @@ final class CopyVerifier {
       StandbyControl.recordPromotion(catalog, standby.epoch(), context.clock().millis());
       return false;
     }
+    if (holder != null && !verifyFailover(holder, standby)) {
+      return false;
+    }
     if (holder != null
         && !holder.target().baselining()
         && isAhead(holder, standby, state.logEnd())) {
@@ -88,6 +93,58 @@ final class CopyVerifier {
     }
     scheduleCheck();
     return true;
+  }
+
+  /**
+   * Handles a repository that is older than a promotion or a failback of the copy. Returns false
+   * after correcting the catalog.
+   */
+  private boolean verifyFailover(StandbyCluster.Holder holder, StandbyState standby)
+      throws IOException {
+    if (holder.frozenBranch() != 0) {
+      return verifyFrozenCopy(holder, standby);
+    }
+    if (holder.incarnation() != tenant.incarnation() || holder.epoch() <= standby.epoch()) {
+      return true;
+    }
+    StandbyState current = catalog.refresh().standby();
+    boolean hasOutdatedRequest =
+        holder.epoch() > current.epoch() && current.promotionRequested() && !current.isFinal();
+    if (hasOutdatedRequest) {
+      StandbyControl.recordEvent(
+          catalog,
+          context.clock().millis(),
+          Event.Type.STANDBY_REBASELINE,
+          "the repository is older than the standby, so its pending promotion may have ended in a failback and is cancelled; run 'tallow standby promote %s' if it is still needed"
+              .formatted(tenant.name()));
+    }
+    catalog.updateStandby(
+        state -> {
+          if (holder.epoch() <= state.epoch() || state.isFinal()) {
+            return state;
+          }
+          StandbyState updated = hasOutdatedRequest ? state.withPromotionCancelled() : state;
+          // In phase FOLLOWING, the lower epoch remains the evidence for a re-baseline.
+          return state.phase() == Phase.FOLLOWING ? updated : updated.withEpoch(holder.epoch() + 1);
+        });
+    return !hasOutdatedRequest && current.phase() == Phase.FOLLOWING;
+  }
+
+  /** Until its failback has ended, a frozen copy alone may hold the writes since its promotion. */
+  private boolean verifyFrozenCopy(StandbyCluster.Holder holder, StandbyState standby)
+      throws IOException {
+    Controls controls = catalog.refresh().controls();
+    if (controls.divergences().stream()
+        .anyMatch(divergence -> divergence.branch().incarnation() >= holder.frozenBranch())) {
+      return true;
+    }
+    if (holder.incarnation() != tenant.incarnation() || !standby.promotionRequested()) {
+      throw new RefusedException(
+          "namespace %s at the remote site is a promoted copy whose failback the repository has lost; 'tallow standby promote %s' makes it writable"
+              .formatted(tenant.name(), new TenantId(tenant.name(), holder.incarnation())));
+    }
+    context.cluster().unfreezeCopy(tenant, holder.epoch() + 1);
+    return false;
   }
 
   /** Commits the target of a short step that has not ended, so that it is replayed. */

@@ -76,7 +76,7 @@ final class JobPlanner {
     List<Segment> segments = new ArrayList<>();
     for (Segment segment : state.listSegments(watermark, reach)) {
       if (remainingBytes <= 0
-          || !segment.trimTo(watermark).operations().stream()
+          || !segment.trimTo(watermark).listStandbyOperations().stream()
               .allMatch(timed -> timed.operation() instanceof Operation.PurgeTombstones)) {
         break;
       }

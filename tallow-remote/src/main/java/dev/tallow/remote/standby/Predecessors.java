@@ -46,6 +46,16 @@ public record Predecessors(Catalog catalog, Storage storage) {
    * @throws RefusedException if that id is dropped and on hold, or if both ids have tables
    */
   public TenantId selectTenantToPromote(TenantId tenant) throws IOException {
+    CatalogState state = catalog.open(tenant).getRecent();
+    if (state.dropped() && !state.standby().promotionRequested()) {
+      for (TenantId other : catalog.listTenants()) {
+        if (other.name().equals(tenant.name()) && other.incarnation() > tenant.incarnation()) {
+          throw new RefusedException(
+              "namespace %s was dropped and its name now belongs to %s, which a promotion would fence; use 'tallow restore %s' instead"
+                  .formatted(tenant.name(), other, tenant));
+        }
+      }
+    }
     Predecessor predecessor = findPredecessor(tenant).orElse(null);
     if (predecessor != null
         && (predecessor.state().dropped()

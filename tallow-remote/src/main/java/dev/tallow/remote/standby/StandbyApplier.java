@@ -22,7 +22,6 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Comparator;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -67,6 +66,11 @@ public final class StandbyApplier implements Closeable {
     this.loader = new BaselineLoader(context, copy, jobs);
     this.cleaner = new StagingCleaner(context, copy);
     this.purge = new PromotionPurge(context, copy);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Two catalogs of one tenant differ in their commit log.
+  public boolean usesCatalog(TenantCatalog other) {
+    return catalog == other;
   }
 
   /** Takes at most one step, or one slice of a job, and returns whether another may be ready. */
@@ -153,22 +157,36 @@ public final class StandbyApplier implements Closeable {
     StandbyState standby = state.standby();
 
     return standby.isFinal()
-        || (state.dropped() && isHeldAtSyncPoint(state))
+        || (state.dropped() && isHeldAtSyncPoint(state) && !isKeptAfterDrop(state))
         || (!standby.promotionRequested()
             && (isHeldAtSyncPoint(state) || standby.phase() == Phase.DISABLED));
   }
 
-  /** Outside phase FOLLOWING, only a new baseline could end a pending step. */
-  private static boolean isHeldAtSyncPoint(CatalogState state) {
+  /** The log of a dropped namespace drops every table, so only its present copy can be promoted. */
+  private static boolean isKeptAfterDrop(CatalogState state) {
     StandbyState standby = state.standby();
-    return state.controls().hold() != null
-        && (!standby.hasPendingStep() || standby.phase() != Phase.FOLLOWING)
+    return state.dropped()
+        && standby.skipsLoads()
+        && StandbyStatus.compute(state).syncPoint() > 0
+        && isAtSyncPoint(standby);
+  }
+
+  /** Outside phase FOLLOWING, only a new baseline could end a pending step. */
+  private static boolean isAtSyncPoint(StandbyState standby) {
+    return (!standby.hasPendingStep() || standby.phase() != Phase.FOLLOWING)
         && standby.progress() == null;
+  }
+
+  private static boolean isHeldAtSyncPoint(CatalogState state) {
+    return state.controls().hold() != null && isAtSyncPoint(state.standby());
   }
 
   /** Also ends phase FOLLOWING if the log cannot continue it. */
   private Optional<Work> selectWork(CatalogState state) throws IOException {
     StandbyState standby = state.standby();
+    if (isKeptAfterDrop(state)) {
+      return Optional.of(() -> promoteCopy(standby, StandbyStatus.computeAppliedTime(state)));
+    }
     if (state.dropped() && state.controls().hold() == null) {
       return selectDrop();
     }
@@ -257,10 +275,7 @@ public final class StandbyApplier implements Closeable {
   private static boolean isPromotedThrough(CatalogState state, Segment net) {
     return state.standby().promotionRequested()
         && StandbyStatus.computeAppliedTime(state) == net.from()
-        && !net.lacksProof()
-        && net.operations().isEmpty()
-        && state.standby().replica().tombstones().maxTimestamp()
-            <= Objects.requireNonNull(net.superseded()).origin();
+        && StandbyStatus.canApplyAsOneStep(state.standby(), net);
   }
 
   /**
@@ -316,7 +331,8 @@ public final class StandbyApplier implements Closeable {
           .setTableEnabled(
               table, StaleTableState.isEnabled(catalog.getState(), content, table, cut));
     }
-    copy.getReplica().promote(settings);
+    copy.getReplica()
+        .promote(settings, standby.skipsLoads() ? content.tombstones().maxStaleTimestamp() : -1);
     StandbyControl.recordPromotion(catalog, copy.getEpoch(), context.clock().millis());
     return false;
   }

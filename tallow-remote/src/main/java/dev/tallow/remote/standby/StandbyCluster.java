@@ -34,24 +34,41 @@ public interface StandbyCluster {
   /** Returns the records of a job. Ids sort in the order in which a tenant's jobs begin. */
   JobRecords openJob(TenantId tenant, String jobId);
 
+  /** Makes a frozen copy writable under {@code epoch}, which must exceed its fence's. */
+  void unfreezeCopy(TenantId tenant, long epoch) throws IOException;
+
   /** Drops the tenant's namespace, unless it is promoted or belongs to another incarnation. */
   default void eraseStandby(TenantId tenant) throws IOException, InterruptedException {
+    int remainingAttemptCount = 5;
     Holder holder = inspect(tenant.name()).orElse(null);
-    if (holder != null && holder.incarnation() == tenant.incarnation() && !holder.promoted()) {
-      try (StandbyReplica replica = claim(tenant, holder.epoch() + 1)) {
+    while (holder != null && holder.incarnation() == tenant.incarnation() && !holder.promoted()) {
+      long epoch = holder.epoch() + 1;
+      try (StandbyReplica replica = claim(tenant, epoch)) {
         replica.dropNamespace();
+        return;
+      } catch (IOException e) {
+        // The applier of a dropped tenant claims the namespace too, which fences this handle.
+        holder = inspect(tenant.name()).orElse(null);
+        if (holder != null && (holder.epoch() <= epoch || --remainingAttemptCount == 0)) {
+          throw e;
+        }
       }
     }
   }
 
-  /** Who holds a namespace, which tables it has, its greatest mark or zero, and its last target. */
+  /**
+   * Who holds a namespace, which tables it has, its greatest mark or zero, and its last target.
+   *
+   * @param frozenBranch the incarnation of the branch whose failback froze the copy, or zero
+   */
   record Holder(
       long incarnation,
       long epoch,
       boolean promoted,
       Set<String> tables,
       long mark,
-      Target target) {}
+      Target target,
+      long frozenBranch) {}
 
   /**
    * The standby's own record of how far it was written, which a repository cannot take back.

@@ -61,14 +61,25 @@ public final class StandbyControl {
    * becomes PROMOTED when that is done; the watermark is then the last time that the copy holds.
    */
   public static void requestPromotion(TenantCatalog catalog) throws IOException {
-    CatalogState state = catalog.refresh();
-    checkPromotable(catalog.getTenant(), state);
-    checkProven(catalog.getTenant(), state);
-    catalog.updateStandby(StandbyState::withPromotionRequested);
+    requestPromotion(catalog, false, () -> {});
+  }
+
+  /**
+   * @param keepsCopy see {@link #requestPromotionWithoutLoads}
+   * @param precondition runs before each attempt to commit, and may throw
+   */
+  public static void requestPromotion(
+      TenantCatalog catalog, boolean keepsCopy, Runnable precondition) throws IOException {
+    checkPromotable(catalog.getTenant(), catalog.refresh(), keepsCopy);
+    catalog.updateStandby(
+        state -> {
+          precondition.run();
+          return (keepsCopy ? state.withLoadsSkipped() : state).withPromotionRequested();
+        });
   }
 
   /** Throws {@link RefusedException} if the copy is suspect, and no proven cut can replace it. */
-  public static void checkProven(TenantId tenant, CatalogState state) {
+  private static void checkProven(TenantId tenant, CatalogState state) {
     if (!state.standby().isFinal()
         && Suspects.findUnrepairedDisproof(state).isPresent()
         && Chains.findNewestWindow(state).isEmpty()) {
@@ -83,16 +94,25 @@ public final class StandbyControl {
    * point. Without a sync point, the baseline is still loaded first.
    */
   public static void requestPromotionWithoutLoads(TenantCatalog catalog) throws IOException {
-    checkPromotable(catalog.getTenant(), catalog.refresh());
-    catalog.updateStandby(state -> state.withPromotionRequested().withLoadsSkipped());
+    requestPromotion(catalog, true, () -> {});
   }
 
   /** Throws {@link RefusedException} if the tenant has nothing to promote. */
-  public static void checkPromotable(TenantId tenant, CatalogState state) {
+  public static void checkPromotable(TenantId tenant, CatalogState state, boolean keepsCopy) {
     if (state.standby().phase() == StandbyState.Phase.PROMOTED) {
       return;
     }
 
+    if (state.dropped()
+        && (state.controls().hold() != null || state.standby().skipsLoads())
+        && StandbyStatus.compute(state).syncPoint() > 0) {
+      if (keepsCopy) {
+        return;
+      }
+      throw new RefusedException(
+          "namespace %s was dropped; add --keep-copy to promote the copy that its hold has kept"
+              .formatted(tenant.name()));
+    }
     if (state.dropped() || state.standby().isFinal()) {
       throw new RefusedException(
           "namespace %s was dropped, so it has no standby; use 'tallow restore' instead"
@@ -102,6 +122,9 @@ public final class StandbyControl {
       throw new RefusedException(
           "tenant %s has no standby copy and no complete full; run 'tallow backup list %1$s'"
               .formatted(tenant.name()));
+    }
+    if (!keepsCopy) {
+      checkProven(tenant, state);
     }
   }
 

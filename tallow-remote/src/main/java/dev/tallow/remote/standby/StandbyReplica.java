@@ -102,6 +102,11 @@ public interface StandbyReplica extends Closeable {
    */
   void advanceMark(long expectedTime, long time) throws IOException;
 
-  /** Makes the namespace writable, with {@code settings}, or else those that were applied last. */
-  void promote(@Nullable NamespaceSettings settings) throws IOException;
+  /**
+   * Makes the namespace writable, with {@code settings}, or else those that were applied last.
+   *
+   * @param maxStaleTimestamp no stored tombstone up to this timestamp may mask a client's write;
+   *     negative if the promotion leaves no stale tombstone
+   */
+  void promote(@Nullable NamespaceSettings settings, long maxStaleTimestamp) throws IOException;
 }

@@ -3,7 +3,9 @@ package dev.tallow.remote.standby;
 import dev.tallow.common.model.Segment;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.StandbyState;
+import java.util.Objects;
 
 /**
  * What the catalog says about a tenant's standby.
@@ -26,9 +28,26 @@ public record StandbyStatus(long syncPoint, long retainedBytes) {
     long syncPoint = compute(catalog).syncPoint();
     return standby.phase() != StandbyState.Phase.FOLLOWING || catalog.controls().hold() != null
         ? syncPoint
-        : Math.max(
-            syncPoint,
-            standby.replica().limitSyncPoint(Chains.findReach(catalog, standby.watermark())));
+        : Math.max(syncPoint, standby.replica().limitSyncPoint(findPromotionReach(catalog)));
+  }
+
+  private static long findPromotionReach(CatalogState catalog) {
+    StandbyState standby = catalog.standby();
+    long reach = Chains.findReach(catalog, standby.watermark());
+    return NetSegments.listNet(catalog, standby.watermark(), reach).stream()
+        .filter(net -> !canApplyAsOneStep(standby, net))
+        .findFirst()
+        .map(Segment::from)
+        .orElse(reach);
+  }
+
+  /** Whether a promotion can apply {@code net} without its backfill. */
+  static boolean canApplyAsOneStep(StandbyState standby, Segment net) {
+    return !net.lacksProof()
+        && net.listStandbyOperations().stream()
+            .allMatch(timed -> Step.changesNoTable(timed.operation()))
+        && standby.replica().tombstones().maxTimestamp()
+            <= Objects.requireNonNull(net.superseded()).origin();
   }
 
   /** Returns the watermark extended over the idle log that follows it, or zero. */

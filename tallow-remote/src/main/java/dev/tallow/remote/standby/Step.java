@@ -75,7 +75,7 @@ record Step(long from, long to, List<Operation> operations) {
         state.listSegments(from - 1, from).stream().mapToLong(Segment::from).findAny().orElse(from);
     long start =
         listOperations(state, segmentStart, to)
-            .filter(timed -> !changesOneStore(timed.operation()))
+            .filter(timed -> beginsStep(timed.operation()))
             .mapToLong(TimedOperation::commitTime)
             .max()
             .orElse(segmentStart);
@@ -113,7 +113,7 @@ record Step(long from, long to, List<Operation> operations) {
       }
     }
     return listOperations(state, from + 1, end)
-        .filter(timed -> !changesOneStore(timed.operation()))
+        .filter(timed -> beginsStep(timed.operation()))
         .mapToLong(timed -> timed.commitTime() - 1)
         .min()
         .orElse(end);
@@ -121,8 +121,18 @@ record Step(long from, long to, List<Operation> operations) {
 
   static Stream<TimedOperation> listOperations(CatalogState state, long from, long to) {
     return state.listSegments(from, to).stream()
-        .flatMap(segment -> segment.operations().stream())
+        .flatMap(segment -> segment.listStandbyOperations().stream())
         .filter(timed -> timed.commitTime() > from && timed.commitTime() <= to);
+  }
+
+  private static boolean beginsStep(Operation operation) {
+    return !changesOneStore(operation) && !changesNoTable(operation);
+  }
+
+  /** Whether {@code operation} may precede the earlier cells of its step. */
+  static boolean changesNoTable(Operation operation) {
+    return operation instanceof Operation.StartMaster
+        || operation instanceof Operation.DefineNamespace;
   }
 
   /** Whether {@code operation} is applied by a repair at the end of the step. */

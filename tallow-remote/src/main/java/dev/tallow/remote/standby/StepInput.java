@@ -15,9 +15,6 @@ import org.jspecify.annotations.Nullable;
 
 /** What one server reads from the repository for a step. Its key ranges share it. Thread-safe. */
 final class StepInput implements Closeable {
-  /** Bounds the ranges that all steps and jobs of a server write at once. */
-  static final HeapBudget HEAP = new HeapBudget(Runtime.getRuntime().maxMemory() / 2);
-
   /** A smaller range reserves nothing, so that a current tenant waits for no backlog. */
   private static final long MIN_RESERVED_BYTES = 16 << 20;
 
@@ -49,12 +46,12 @@ final class StepInput implements Closeable {
   /** Waits for the heap that applying the log of {@code range} takes. */
   HeapBudget.Reservation reserveLogHeap(TableRange range) throws IOException {
     long byteCount = log.estimateHeapBytes(range.table(), range.rows());
-    return HEAP.reserveBytes(byteCount < MIN_RESERVED_BYTES ? 0 : byteCount);
+    return HeapBudget.RANGES.reserveBytes(byteCount < MIN_RESERVED_BYTES ? 0 : byteCount);
   }
 
   /** Waits for the heap that reading one range of an image takes. */
   static HeapBudget.Reservation reserveImageHeap() throws IOException {
-    return HEAP.reserveBytes(IMAGE_HEAP_BYTES);
+    return HeapBudget.RANGES.reserveBytes(IMAGE_HEAP_BYTES);
   }
 
   Step getStep() {

@@ -65,7 +65,7 @@ class CopyReconcilerTest {
     }
 
     @Override
-    public void freezeCopy(TenantId holder, long epoch) {
+    public void freezeCopy(TenantId holder, long epoch, TenantId branch) {
       fence = new CopyFence(holder.incarnation(), epoch, false);
     }
 
@@ -162,7 +162,7 @@ class CopyReconcilerTest {
   @Test
   void failbackOfACopyThatWasFrozenAgainDoesNotAdvance() throws IOException {
     advanceToSending();
-    namespace.freezeCopy(TENANT, 20);
+    namespace.freezeCopy(TENANT, 20, branch);
 
     assertThat(reconcileCopy()).isFalse();
     assertThat(getStep().error()).contains("has epoch 20");
@@ -170,7 +170,7 @@ class CopyReconcilerTest {
 
   @Test
   void readOnlyCopyGetsNoFullAndBecomesWritableOnlyOnRequest() throws IOException {
-    namespace.freezeCopy(TENANT, 20);
+    namespace.freezeCopy(TENANT, 20, branch);
     reconcileCopy();
     assertThat(reconciler.findFenceForFull(branch)).isEmpty();
     assertThat(getStep().error()).contains("read-only");
@@ -307,10 +307,10 @@ class CopyReconcilerTest {
 
   @Test
   void dryRunOfAFailbackRefusesAHoldAndChangesNothing() throws IOException {
-    assertThat(branches.requestFailback(branch, true).phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(branches.requestFailback(branch, true, () -> {}).phase()).isEqualTo(Phase.PROMOTED);
     fixture.repository.open(branch).setHold(new Controls.Hold(1, "test"));
 
-    assertThatThrownBy(() -> branches.requestFailback(branch, true))
+    assertThatThrownBy(() -> branches.requestFailback(branch, true, () -> {}))
         .hasMessageContaining("on hold");
   }
 

@@ -2,6 +2,7 @@ package dev.tallow.remote.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Ticker;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Segment;
@@ -9,8 +10,11 @@ import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,5 +53,71 @@ class ExpiryClockTest {
                 .map(Backup::state)
                 .orElse(Backup.State.EXPIRED))
         .isEqualTo(expectedState);
+  }
+
+  @Test
+  void clockThatIsAheadRemovesAPinOnlyAfterALeaseWithoutRenewal(@TempDir Path directory)
+      throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    Backup old = fixture.completeFull();
+    fixture.completeFull();
+    Duration lease = Duration.ofHours(2);
+    RestorePlan plan =
+        Chains.planBackup(
+            RepositoryFixture.TENANT, fixture.catalog.pin("restore", lease), old.id());
+    fixture.catalog.expire(old.id());
+    InstantSource wrongClock = InstantSource.offset(fixture.clock, Duration.ofDays(3));
+    AtomicLong nanos = new AtomicLong();
+    Collector collector =
+        new Collector(
+            new Repository(fixture.storage, wrongClock),
+            () -> new Settings(Map.of()),
+            wrongClock,
+            new Ticker() {
+              @Override
+              public long read() {
+                return nanos.get();
+              }
+            });
+
+    for (int hour = 0; hour < 4; hour++) {
+      fixture.time.addAndGet(Duration.ofHours(1).toMillis());
+      nanos.addAndGet(Duration.ofHours(1).toNanos());
+      fixture.catalog.pin("restore", lease);
+      collector.runOnce(RepositoryFixture.TENANT);
+      assertThat(fixture.readLog(plan)).containsExactly(old.requireCut());
+    }
+
+    nanos.addAndGet(lease.toNanos());
+    collector.runOnce(RepositoryFixture.TENANT);
+    assertThat(fixture.catalog.refresh().garbage().pins()).isEmpty();
+  }
+
+  @Test
+  void restartedServerRemovesAPinThatExpiredADayBeforeTheSourcesTime(@TempDir Path directory)
+      throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    fixture.catalog.pin("restore", Duration.ofHours(2));
+    fixture.time.addAndGet(Duration.ofHours(26).toMillis());
+    fixture.collect(Map.of());
+    assertThat(fixture.catalog.refresh().garbage().pins()).containsOnlyKeys("restore");
+
+    fixture.appendRow();
+    fixture.collect(Map.of());
+    assertThat(fixture.catalog.refresh().garbage().pins()).isEmpty();
+  }
+
+  @Test
+  void leaseIsRenewedAfterItsClockWentBack(@TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    PinLease lease =
+        new PinLease(fixture.catalog, "restore", Duration.ofMinutes(10), fixture.clock);
+    Garbage before = lease.acquire().garbage();
+    fixture.time.addAndGet(-Duration.ofMinutes(11).toMillis());
+
+    lease.maybeRenew();
+
+    assertThat(fixture.catalog.refresh().garbage().pins()).isNotEqualTo(before.pins());
   }
 }

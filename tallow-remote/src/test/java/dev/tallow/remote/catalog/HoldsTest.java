@@ -9,7 +9,6 @@ import dev.tallow.common.model.RefusedException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,17 +18,6 @@ class HoldsTest {
 
   private final MarkerSet markers = new MarkerSet(ConcurrentHashMap.newKeySet());
   @TempDir Path directory;
-
-  private record MarkerSet(Set<String> listNames) implements HoldRecords.Markers {
-    @Override
-    public void setMarker(String name, boolean present) {
-      if (present) {
-        listNames.add(name);
-      } else {
-        listNames.remove(name);
-      }
-    }
-  }
 
   private RepositoryFixture createCopy(String name) throws IOException {
     RepositoryFixture copy = new RepositoryFixture(directory.resolve(name));

@@ -20,6 +20,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.remote.image.NetSegmentProver;
+import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -271,6 +272,24 @@ class NetSegmentsTest {
     assertThat(fixture.catalog.refresh().backups())
         .extracting(Backup::state)
         .containsExactly(Backup.State.COMPLETE, Backup.State.RUNNING);
+  }
+
+  @Test
+  void keptCopyIsExpectedToStopBeforeAnUnprovenNetSegment() throws IOException {
+    Segment segment = appendAfterTombstone('s', 0);
+    fixture.catalog.updateStandby(
+        state ->
+            state
+                .withPhase(StandbyState.Phase.BASELINING)
+                .withPhase(StandbyState.Phase.FOLLOWING)
+                .withProgress(from, from, state.replica()));
+
+    assertThat(StandbyStatus.computeKeptSyncPoint(fixture.catalog.refresh()))
+        .isEqualTo(segment.from());
+
+    runProver();
+    assertThat(StandbyStatus.computeKeptSyncPoint(fixture.catalog.refresh()))
+        .isEqualTo(segment.to());
   }
 
   @Test

@@ -44,7 +44,11 @@ final class RepositoryFixture {
 
   RepositoryFixture(Path directory) throws IOException {
 
-    storage = Storages.open(new FileObjectStore(directory));
+    this(new FileObjectStore(directory));
+  }
+
+  RepositoryFixture(ObjectStore objects) throws IOException {
+    storage = Storages.open(objects);
     repository = new Repository(storage, clock);
     catalog = repository.open(TENANT);
   }

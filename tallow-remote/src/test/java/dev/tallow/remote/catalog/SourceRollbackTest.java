@@ -137,4 +137,20 @@ class SourceRollbackTest {
         .filter(event -> event.type() == Event.Type.CAPTURE_LOSS)
         .toList();
   }
+
+  @Test
+  void confirmedDropEndsOnlyATenantThatTheRepositoryHas() throws IOException {
+    LogReceiver receiver = new LogReceiver(fixture.repository, fixture.clock, Runnable::run);
+
+    for (TenantId tenant :
+        List.of(new TenantId("absent", 1), RepositoryFixture.TENANT, RepositoryFixture.TENANT)) {
+      receiver.receiveShipment(Shipment.ofConfirmedDrop(tenant, resolvedTime + 1_000), Cell.EMPTY);
+    }
+
+    assertThat(fixture.repository.refreshTenants()).containsExactly(RepositoryFixture.TENANT);
+    assertThat(fixture.catalog.refresh().dropped()).isTrue();
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::type)
+        .containsExactly(Event.Type.REPOSITORY_LOSS);
+  }
 }

@@ -7,12 +7,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.Superseded;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.standby.JobRecords;
 import dev.tallow.remote.standby.JobWorker;
@@ -23,6 +29,7 @@ import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +39,9 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What may replace or delete a standby copy, decided against a cluster that records its calls. */
 class StandbyProtectionTest {
@@ -44,10 +54,26 @@ class StandbyProtectionTest {
   private Predecessors predecessors;
   private long syncPoint;
   private long fencedEpoch = 1;
+  private long frozenBranch;
+  private String writeFailure;
 
   @BeforeEach
   void createCopy(@TempDir Path directory) throws IOException {
-    fixture = new RepositoryFixture(directory);
+    ObjectStore files = new FileObjectStore(directory);
+    fixture =
+        new RepositoryFixture(
+            Reflection.newProxy(
+                ObjectStore.class,
+                (proxy, method, arguments) -> {
+                  if (writeFailure != null && method.getName().startsWith("create")) {
+                    throw new IOException(writeFailure);
+                  }
+                  try {
+                    return method.invoke(files, arguments);
+                  } catch (InvocationTargetException e) {
+                    throw e.getCause();
+                  }
+                }));
     predecessors = new Predecessors(fixture.repository, fixture.storage);
     syncPoint = fixture.completeFull().requireCut();
     setStandby(Phase.FOLLOWING, syncPoint, syncPoint);
@@ -109,6 +135,131 @@ class StandbyProtectionTest {
   }
 
   @Test
+  void heldCopyOfADroppedNamespaceIsPromotedAtItsSyncPoint() throws Exception {
+    holdTenant();
+    fixture.time.addAndGet(1_000);
+    appendOperation(new Operation.DropTable(TABLE));
+    dropNamespace();
+    assertThatThrownBy(() -> StandbyControl.requestPromotion(fixture.catalog))
+        .hasMessageContaining("--keep-copy");
+
+    StandbyControl.requestPromotionWithoutLoads(fixture.catalog);
+    runApplierOnce();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(getStandby().watermark()).isEqualTo(syncPoint);
+    assertThat(replicaCalls).contains("promote").doesNotContain("dropTable", "dropNamespace");
+  }
+
+  @Test
+  void releaseKeepsADroppedCopyWhosePromotionWasRequested() throws Exception {
+    holdTenant();
+    dropNamespace();
+    StandbyControl.requestPromotionWithoutLoads(fixture.catalog);
+    fixture.repository.open(TENANT).setHold(null);
+
+    runApplierOnce();
+
+    assertThat(replicaCalls).contains("promote").doesNotContain("dropNamespace");
+  }
+
+  @Test
+  void frozenCopyWhosePromotionTheRepositoryLostIsNotReloaded() throws Exception {
+    fencedEpoch = 9;
+    frozenBranch = 7;
+
+    assertThatThrownBy(this::runApplierOnce).hasMessageContaining("standby promote " + TENANT);
+    assertThat(replicaCalls).isEmpty();
+
+    StandbyControl.requestPromotion(fixture.catalog);
+    runApplierOnce();
+    assertThat(replicaCalls).containsExactly("unfreezeCopy");
+  }
+
+  @Test
+  void frozenCopyIsReloadedAfterItsFailback() throws Exception {
+    fencedEpoch = 9;
+    frozenBranch = 7;
+    var divergence = new Controls.Divergence(new TenantId(TENANT.name(), frozenBranch), 1, 2);
+    fixture.catalog.updateControls(controls -> controls.withDivergence(divergence));
+    setStandby(Phase.NEEDS_BASELINE, 0, 0);
+
+    runApplierOnce();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.BASELINING);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"FOLLOWING", "NEEDS_BASELINE"})
+  void pendingPromotionOfAnOlderRepositoryNeedsANewRequest(Phase phase) throws Exception {
+    setStandby(phase, syncPoint, syncPoint);
+    StandbyControl.requestPromotion(fixture.catalog);
+    fencedEpoch = 9;
+
+    for (int pass = 0; pass < 3; pass++) {
+      runApplierOnce();
+    }
+    assertThat(getStandby().promotionRequested()).isFalse();
+    assertThat(replicaCalls).doesNotContain("promote");
+
+    assertThat(getStandby().epoch()).isGreaterThan(9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullRepositoryAcceptsAPromotionThatAnotherServerCompletes(
+      boolean wasRunning, @TempDir Path directory) throws Exception {
+    long logEnd = fixture.time.addAndGet(1_000);
+    appendOperation(new Operation.DefineNamespace(NamespaceSettings.DEFAULT));
+    Storage overflow = Storages.open(new FileObjectStore(directory));
+    OverflowPromotions receiver = new OverflowPromotions(fixture.repository, overflow);
+    OverflowPromotions owner = new OverflowPromotions(fixture.repository, overflow);
+    if (wasRunning) {
+      receiver.requestPromotion(TENANT, StandbyControl::requestPromotion);
+    }
+    writeFailure = "Connection refused";
+    assertThatThrownBy(() -> receiver.requestPromotion(TENANT, StandbyControl::requestPromotion))
+        .isInstanceOf(IOException.class);
+
+    writeFailure = "No space left on device";
+    receiver.requestPromotion(TENANT, StandbyControl::requestPromotion);
+    for (int pass = 0; pass < 4; pass++) {
+      owner.synchronizeLogs();
+      runApplierOnce(owner.openCatalog(TENANT));
+    }
+    assertThat(replicaCalls).containsSubsequence("applySettings", "promote");
+    assertThat(receiver.openCatalog(TENANT).refresh().standby().phase()).isEqualTo(Phase.PROMOTED);
+
+    writeFailure = null;
+    owner.synchronizeLogs();
+    assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(getStandby().watermark()).isEqualTo(logEnd);
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::type)
+        .containsOnlyOnce(Event.Type.STANDBY_PROMOTED);
+    assertThat(overflow.objects().list("promotions")).isEmpty();
+  }
+
+  @Test
+  void promotionAppliesANetSegmentWithAMasterStart() throws Exception {
+    long to = fixture.time.addAndGet(1_000);
+    List<TimedOperation> operations =
+        List.of(
+            new TimedOperation(to - 500, new Operation.StartMaster(to - 400)),
+            new TimedOperation(to - 300, new Operation.DefineNamespace(NamespaceSettings.DEFAULT)));
+    Superseded backfill = Superseded.ofPending(syncPoint, List.of(fixture.storeRow(to)), List.of());
+    fixture.catalog.appendSegments(
+        List.of(new Segment(syncPoint, to, List.of(), operations, null, backfill)), 0);
+
+    StandbyControl.requestPromotionWithoutLoads(fixture.catalog);
+    runApplierOnce();
+    runApplierOnce();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(getStandby().watermark()).isEqualTo(to);
+  }
+
+  @Test
   void recreatedNamespaceWaitsForTheReleaseOfAHeldCopy() throws IOException {
     holdTenant();
     dropNamespace();
@@ -118,6 +269,8 @@ class StandbyProtectionTest {
     assertThat(fixture.repository.open(SUCCESSOR).refresh().standby().error()).contains("on hold");
     assertThatThrownBy(() -> predecessors.selectTenantToPromote(SUCCESSOR))
         .hasMessageContaining("on hold");
+    assertThatThrownBy(() -> predecessors.selectTenantToPromote(TENANT))
+        .hasMessageContaining("now belongs to " + SUCCESSOR);
 
     fixture.repository.open(TENANT).setHold(null);
     assertThat(predecessors.blockStandby(SUCCESSOR)).isFalse();
@@ -228,9 +381,13 @@ class StandbyProtectionTest {
   }
 
   private void runApplierOnce() throws IOException, InterruptedException {
+    runApplierOnce(fixture.catalog);
+  }
+
+  private void runApplierOnce(TenantCatalog catalog) throws IOException, InterruptedException {
     StandbyContext context =
         new StandbyContext(
-            fixture.catalog,
+            catalog,
             fixture.storage,
             createCluster(),
             () -> new Settings(Map.of()),
@@ -252,13 +409,15 @@ class StandbyProtectionTest {
             false,
             Set.of(TABLE),
             Long.MAX_VALUE,
-            StandbyCluster.Target.NONE);
+            StandbyCluster.Target.NONE,
+            frozenBranch);
     return Reflection.newProxy(
         StandbyCluster.class,
         (proxy, method, arguments) ->
             switch (method.getName()) {
               case "inspect" -> Optional.of(holder);
               case "claim" -> claimReplica((long) arguments[1]);
+              case "unfreezeCopy" -> replicaCalls.add("unfreezeCopy");
               case "openJob" -> createJobRecords();
               default -> throw new UnsupportedOperationException(method.getName());
             });

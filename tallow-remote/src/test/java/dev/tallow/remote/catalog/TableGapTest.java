@@ -215,4 +215,19 @@ class TableGapTest {
     assertThat(catalog.commitIncremental().anchor()).isEqualTo(full.id());
     assertThat(catalog.expire(anchor.id(), Duration.ZERO).state()).isEqualTo(Backup.State.EXPIRED);
   }
+
+  @Test
+  void fullWhoseCutPrecedesTheGapIsNoRebaseline() throws IOException {
+    Backup full = catalog.startFull(Backup.Reason.SCHEDULED, false);
+    Backup.Stored stored = new Backup.Stored("manifest", fixture.appendRow(), fixture.appendRow());
+    invalidateTable("clone");
+
+    fixture.storeFull(full.id(), stored);
+    Backup tableFull = completeTableFull("clone");
+
+    assertThat(catalog.refresh().events())
+        .filteredOn(event -> event.type() == Event.Type.REBASELINE_COMPLETE)
+        .singleElement()
+        .satisfies(event -> assertThat(event.message()).contains(tableFull.id()));
+  }
 }

@@ -3,6 +3,7 @@ package dev.tallow.remote.revert;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.ImmutableMultimap;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
@@ -30,7 +31,9 @@ class ColumnPlannerTest {
           new TableSchema.Family(
               NAME, 2, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false));
   private static final RevertTag RANGE = new RevertTag(50, 100, 110, 0, 0);
-  private static final ColumnPlanner.Bounds BOUNDS = new ColumnPlanner.Bounds(RANGE, 120, 200, 50);
+  private static final ColumnPlanner.Bounds BOUNDS =
+      new ColumnPlanner.Bounds(
+          RANGE, 120, 200, 50, Long.MAX_VALUE, List.of(), ImmutableMultimap.of());
 
   @Test
   void maskedVersionsMoveAboveEveryTombstoneInTheirOrder() {
@@ -77,6 +80,32 @@ class ColumnPlannerTest {
                 List.of(),
                 List.of(createTombstone(CellType.DELETE_FAMILY, 150), reverted)))
         .isEmpty();
+  }
+
+  /** Type 1 is an ACL, and type 5 marks a MOB value. */
+  @ParameterizedTest
+  @CsvSource({"1, 1", "5, 0"})
+  void putThatChangedOnlyAClientsTagIsReverted(byte tagType, int expectedCount) {
+    byte[] tags = {0, 2, tagType, 7};
+    List<Cell> put = List.of(new Cell(NAME, NAME, NAME, 10, CellType.PUT, new byte[1], tags, 0, 0));
+
+    assertThat(planColumn(List.of(createPut(10, 1)), put, put, put))
+        .hasSize(expectedCount)
+        .allMatch(plan -> plan.puts().equals(List.of(createPut(10, 1))));
+  }
+
+  @Test
+  void expiredLaterPutIsNoConflict() {
+    byte[] ttlTag = {0, 9, 8, 0, 0, 0, 0, 0, 0, 0, 1};
+    Cell expired = new Cell(NAME, NAME, NAME, 110, CellType.PUT, NAME, ttlTag, 110, 1);
+    List<Cell> put = List.of(createPut(60, 1));
+    RowHistory history = createHistory(List.of(), put, List.of(expired));
+
+    RowRevert plan =
+        ColumnPlanner.planRow(history, new RevertTarget.CurrentRow(put, put), SCHEMA, BOUNDS);
+
+    assertThat(plan.columns().get(0).outcome()).isEqualTo(ColumnRevert.Outcome.DELETED);
+    assertThat(plan.columns().get(0).deletedTimestamps()).containsExactly(60L);
   }
 
   @Test

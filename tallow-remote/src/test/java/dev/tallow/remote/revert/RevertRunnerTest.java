@@ -11,6 +11,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
@@ -28,7 +29,8 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs whole jobs on a repository, with faults at exact steps. */
 class RevertRunnerTest {
@@ -82,24 +84,28 @@ class RevertRunnerTest {
     assertThat(source.hasTable).isFalse();
   }
 
-  @Test
-  void putsThatReachARecreatedNamespaceAreDeletedAgain() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noPutReachesARecreatedNamespace(boolean isWriterOpen) throws IOException {
     RevertSpec spec = submitJob(putColumns(1), deleteRow());
-    source.beforeWrite =
+    ScriptedSource.Hook recreation =
         () -> {
           source.dropTable();
           source.logOperation(new Operation.DropNamespace());
           source.hasTable = true;
         };
+    if (isWriterOpen) {
+      source.beforeWrite = recreation;
+      assertThatThrownBy(() -> runJob(spec)).hasMessage("the region has reopened");
+    } else {
+      source.beforeOpen = recreation;
+    }
 
     assertThat(runJob(spec).error()).contains("namespace acme was dropped");
     assertThat(source.puts).isEmpty();
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a revert that wrote nothing to a column leaves no trace in it",
-      withExceptions = AssertionError.class)
   void revertsOfAdjacentRangesUndoARepeatedDelete() throws IOException {
     long start = putColumns(1);
     long middle = deleteRow();
@@ -109,6 +115,64 @@ class RevertRunnerTest {
     runJob(submitJob(start, middle));
 
     assertThat(source.puts).hasSize(1);
+  }
+
+  @Test
+  void deleteStaysIfItsRevertWasADryRunCoveredOtherRowsOrWasUndone() throws IOException {
+    long start = putColumns(1);
+    long middle = deleteRow();
+    long end = deleteRow();
+    runJob(submitJob(middle, end));
+    runJob(submitJob(end, source.sealSegment()));
+    runJob(submitJob(middle, end, KeyRange.ALL, RevertSpec.Mode.DRY_RUN));
+    runJob(submitJob(middle, end, new KeyRange(Cell.EMPTY, ROW), RevertSpec.Mode.APPLY));
+    submitJob(middle, end);
+
+    assertThat(runJob(submitJob(start, middle)).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(source.puts).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void laterDropOfAFamilyStaysUnlessItWasReverted(boolean isDropReverted) throws IOException {
+    long start = putColumns(1);
+    long middle = deleteRow();
+    recreateFamily();
+    long end = source.sealSegment();
+    if (isDropReverted) {
+      runJob(submitJob(middle, end));
+    }
+
+    assertThat(runJob(submitJob(start, middle)).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(source.puts).hasSize(isDropReverted ? 1 : 0);
+  }
+
+  @Test
+  void laterPutStaysAfterItsRevertWasRepeatedAndUndone() throws IOException {
+    long start = putColumns(1);
+    long middle = putColumns(1);
+    long end = putColumns(1);
+    long expected = getValue();
+    runJob(submitJob(middle, end));
+    long afterRevert = source.sealSegment();
+    runJob(submitJob(middle, end));
+    runJob(submitJob(end, afterRevert));
+
+    assertThat(runJob(submitJob(start, middle)).totals().conflictCount()).isEqualTo(1);
+    assertThat(getValue()).isEqualTo(expected);
+  }
+
+  @Test
+  void repeatedRevertOfADropDoesNotRefillAFamilyThatWasDroppedLater() throws IOException {
+    long from = putColumns(1);
+    source.dropTable();
+    long to = source.sealSegment();
+    source.logOperation(new Operation.CreateTable(ScriptedSource.SCHEMA, List.of()));
+    source.hasTable = true;
+    recreateFamily();
+
+    assertThat(runJob(submitJob(from, to)).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(source.puts).isEmpty();
   }
 
   @Test
@@ -194,17 +258,57 @@ class RevertRunnerTest {
   }
 
   @Test
-  void rowOverTheLimitIsRefusedIfItNeedsManyVersionDeletes() throws IOException {
+  void rowOverTheLimitMayNeedManyVersionDeletes() throws IOException {
     long from = putColumns(200_100);
-    RevertSpec spec = submitJob(from, putColumns(17));
+    List<Cell> expected = List.copyOf(source.puts.values());
+    RevertSpec spec = submitJob(from, putColumns(1000));
 
-    assertThat(runJob(spec).error()).contains("row \\x72", "over 16 version deletes");
+    assertThat(runJob(spec).totals().deletedCellCount()).isEqualTo(1000);
+    assertThat(expected.equals(List.copyOf(source.puts.values()))).isTrue();
+  }
+
+  @Test
+  void writeIsDividedBeforeItsColumnResetsExceedThePluginsLimit() throws IOException {
+    RevertSpec spec = submitJob(source.sealSegment(), putLargeColumns(70));
+
+    RevertTotals totals = runJob(spec).totals();
+
+    assertThat(source.puts.size()).isZero();
+    assertThat(totals.rowCount()).isEqualTo(1);
+    assertThat(totals.deletedCellCount()).isEqualTo(70);
+    assertThat(source.writtenColumnCounts).allMatch(count -> count < 64);
+  }
+
+  @Test
+  void batchesShrinkToTheTenantsThrottle() throws IOException {
+    long from = source.sealSegment();
+    for (int index = 0; index < 20; index++) {
+      source.writeCells(
+          List.of(createCell(Ints.toByteArray(index), ROW, CellType.PUT, time.get())));
+    }
+    RevertSpec spec = submitJob(from, source.sealSegment());
+    source.maxReadRowCount = 6;
+    assertThatThrownBy(() -> runJob(spec)).hasMessageContaining("a throttle rejects");
+
+    assertThat(runJob(spec).totals().rowCount()).isEqualTo(20);
+    assertThat(source.puts).isEmpty();
   }
 
   @Test
   void rowOverTheByteLimitIsRevertedInTwoWrites() throws IOException {
+    RevertSpec spec = submitJob(putLargeColumns(70), deleteRow());
+    source.afterWrite = () -> assertThat(source.puts.size()).isEqualTo(64);
+
+    RevertJob job = runJob(spec);
+
+    assertThat(job.totals().rowCount()).isEqualTo(1);
+    assertThat(source.puts.size()).isEqualTo(70);
+  }
+
+  /** Writes values of 1 MiB, and returns a time after them. */
+  private long putLargeColumns(int columnCount) throws IOException {
     byte[] value = new byte[1 << 20];
-    for (int index = 0; index < 70; index++) {
+    for (int index = 0; index < columnCount; index++) {
       source.writeCells(
           List.of(
               new Cell(
@@ -219,13 +323,7 @@ class RevertRunnerTest {
                   0)));
       source.sealSegment();
     }
-    RevertSpec spec = submitJob(source.sealSegment(), deleteRow());
-    source.afterWrite = () -> assertThat(source.puts.size()).isEqualTo(64);
-
-    RevertJob job = runJob(spec);
-
-    assertThat(job.totals().rowCount()).isEqualTo(1);
-    assertThat(source.puts.size()).isEqualTo(70);
+    return source.sealSegment();
   }
 
   @Test
@@ -240,6 +338,11 @@ class RevertRunnerTest {
     assertThat(job.error()).isNull();
     assertThat(job.totals().conflictCount()).isEqualTo(1);
     assertThat(job.totals().restoredCellCount()).isEqualTo(2);
+  }
+
+  private void recreateFamily() {
+    source.logOperation(new Operation.AlterTable(new TableSchema("t", Cell.EMPTY, List.of())));
+    source.logOperation(new Operation.AlterTable(ScriptedSource.SCHEMA));
   }
 
   private long getValue() {
@@ -264,12 +367,14 @@ class RevertRunnerTest {
   }
 
   private RevertSpec submitJob(long from, long to) throws IOException {
+    return submitJob(from, to, KeyRange.ALL, RevertSpec.Mode.APPLY);
+  }
+
+  private RevertSpec submitJob(long from, long to, KeyRange rows, RevertSpec.Mode mode)
+      throws IOException {
     time.incrementAndGet();
     RevertSpec spec =
-        reverts
-            .submitJob(
-                new Reverts.Request("acme", "t", from, to, KeyRange.ALL, RevertSpec.Mode.APPLY))
-            .spec();
+        reverts.submitJob(new Reverts.Request("acme", "t", from, to, rows, mode)).spec();
     source.sealSegment();
     return spec;
   }

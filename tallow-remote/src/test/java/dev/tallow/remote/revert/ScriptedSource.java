@@ -46,11 +46,20 @@ final class ScriptedSource implements RevertTarget {
 
   boolean hasTable;
 
+  /** A read of more rows is throttled. */
+  int maxReadRowCount = Integer.MAX_VALUE;
+
+  final List<Integer> writtenColumnCounts = new ArrayList<>();
+
   /** Each runs once, around the next write of a revert. */
   Hook beforeWrite = () -> {};
 
   Hook afterWrite = () -> {};
 
+  /** Runs once, as the next writer opens. */
+  Hook beforeOpen = () -> {};
+
+  private int dropCount;
   private final Storage storage;
   private final TenantCatalog catalog;
   private final AtomicLong time;
@@ -91,6 +100,7 @@ final class ScriptedSource implements RevertTarget {
     logOperation(new Operation.DropTable(SCHEMA.name()));
     puts.clear();
     hasTable = false;
+    dropCount++;
   }
 
   /** Applies and logs one WAL entry. */
@@ -151,7 +161,11 @@ final class ScriptedSource implements RevertTarget {
   }
 
   @Override
-  public List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema) {
+  public List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema)
+      throws IOException {
+    if (rows.size() > maxReadRowCount) {
+      throw new ThrottledException(SCHEMA.name(), new IOException("request count exceeded"));
+    }
     List<CurrentRow> current = new ArrayList<>();
     for (RowHistory row : rows) {
       List<Cell> cells =
@@ -170,14 +184,25 @@ final class ScriptedSource implements RevertTarget {
   }
 
   @Override
-  public List<Boolean> writeRows(List<RowRevert> rows) throws IOException {
+  public RowWriter openWriter() throws IOException {
+    beforeOpen.runHook();
+    beforeOpen = () -> {};
+    int expectedDropCount = dropCount;
+    return rows -> writeRows(rows, expectedDropCount);
+  }
+
+  private List<Boolean> writeRows(List<RowRevert> rows, int expectedDropCount) throws IOException {
     if (rows.isEmpty()) {
       return List.of();
     }
+    rows.forEach(row -> writtenColumnCounts.add(row.columns().size()));
     List<Hook> hooks = List.of(beforeWrite, afterWrite);
     beforeWrite = () -> {};
     afterWrite = () -> {};
     hooks.get(0).runHook();
+    if (dropCount != expectedDropCount) {
+      throw new IOException("the region has reopened");
+    }
     for (RowRevert row : rows) {
       List<Cell> cells = new ArrayList<>(row.tombstones());
       row.columns().forEach(column -> cells.addAll(column.puts()));

@@ -14,6 +14,7 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.HeapBudget;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -46,7 +47,7 @@ class StepHeapTest {
     FutureTask<?> task = new FutureTask<>(() -> large.applyRange(null));
     Thread thread = new Thread(task);
 
-    try (var unused = StepInput.HEAP.reserveBytes(Long.MAX_VALUE)) {
+    try (var unused = HeapBudget.RANGES.reserveBytes(Long.MAX_VALUE)) {
       thread.start();
       await().forever().until(() -> task.isDone() || LockSupport.getBlocker(thread) != null);
       assertThat(writeCount).hasValue(0);

@@ -6,6 +6,7 @@ import dev.tallow.hbase.SourceRevocations;
 import dev.tallow.operations.access.TokenStore;
 import dev.tallow.operations.monitor.AlertSource;
 import dev.tallow.operations.status.RemoteReporter;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.remote.standby.Predecessors;
@@ -16,6 +17,7 @@ import dev.tallow.rpc.api.Route;
 import dev.tallow.rpc.api.SiteApi;
 import dev.tallow.rpc.api.StatusReader;
 import dev.tallow.server.ServerContext;
+import dev.tallow.server.recovery.PauseDetector;
 import dev.tallow.server.restore.RestoreService;
 import java.io.IOException;
 import java.time.Duration;
@@ -35,6 +37,7 @@ public final class ServerApi {
       ServerContext context,
       Repository repository,
       RestoreService restores,
+      OverflowPromotions promotions,
       SealRequests seals,
       List<Route> recoveryRoutes)
       throws IOException {
@@ -63,7 +66,9 @@ public final class ServerApi {
                 repository,
                 context.clock(),
                 context.site(),
-                new Predecessors(repository, context.storage()))
+                promotions,
+                new Predecessors(repository, context.storage()),
+                PauseDetector.startDetector(context.tasks()))
             .listRoutes());
     routes.addAll(MonitoringRoutes.start(context, reporter).listRoutes());
     routes.addAll(DashboardRoutes.listRoutes());

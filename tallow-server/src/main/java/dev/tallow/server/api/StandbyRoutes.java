@@ -10,6 +10,7 @@ import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -20,13 +21,20 @@ import dev.tallow.remote.standby.StandbyStatus;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Promotion;
 import dev.tallow.rpc.api.Route;
+import dev.tallow.server.recovery.PauseDetector;
 import java.io.IOException;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 
 /** Promotes standby copies. The request is idempotent, so a client polls by repeating it. */
 record StandbyRoutes(
-    Repository catalog, InstantSource clock, HBaseSite site, Predecessors predecessors) {
+    Repository catalog,
+    InstantSource clock,
+    HBaseSite site,
+    OverflowPromotions promotions,
+    Predecessors predecessors,
+    PauseDetector pauses) {
   List<Route> listRoutes() {
     return List.of(
         Route.ofPost(
@@ -34,16 +42,25 @@ record StandbyRoutes(
   }
 
   private Promotion promoteTenant(ApiRequest request) throws IOException {
-    Promotion promotion = requestPromotion(request);
-    return promotion.promoted()
-        ? promotion.withWarnings(
-            new NamespaceAdapter(site.getConnection()).readWarnings(promotion.tenant()))
-        : promotion;
+    TenantId tenant = predecessors.selectTenantToPromote(requireTenant(catalog, request));
+    Promotion promotion = requestPromotion(tenant, request);
+    if (!promotion.promoted()) {
+      return promotion;
+    }
+    List<String> warnings =
+        new ArrayList<>(
+            new NamespaceAdapter(site.getConnection()).readWarnings(promotion.tenant()));
+    if (!catalog.open(tenant).getState().standby().isFinal()) {
+      warnings.add(
+          "the repository is full; until it has space, the promoted copy of tenant %s gets no backup, its source is not fenced, and the status does not show the promotion"
+              .formatted(tenant.name()));
+    }
+    return promotion.withWarnings(warnings);
   }
 
-  private Promotion requestPromotion(ApiRequest request) throws IOException {
-    TenantId tenant = predecessors.selectTenantToPromote(requireTenant(catalog, request));
-    TenantCatalog tenantCatalog = catalog.open(tenant);
+  private Promotion requestPromotion(TenantId tenant, ApiRequest request) throws IOException {
+    TenantCatalog tenantCatalog = promotions.openCatalog(tenant);
+    Runnable precondition = () -> pauses.requireRecent(request.getReceivedNanos());
     Branches branches = new Branches(catalog);
     CatalogState state = tenantCatalog.refresh();
     Failover failover = state.controls().failover();
@@ -58,7 +75,8 @@ record StandbyRoutes(
             "the promoted copy of tenant %s is missing at the remote site; restore it with 'tallow restore %1$s --latest --to-namespace %1$s --keep-ttl', or run 'tallow standby failback %1$s'"
                 .formatted(tenant.name()));
       }
-      failover = request.isSet("dry_run") ? failover : branches.revertFailback(tenant);
+      failover =
+          request.isSet("dry_run") ? failover : branches.revertFailback(tenant, precondition);
       // A branch's incarnation is the time of its promotion.
       return Promotion.of(
           tenant.name(),
@@ -70,15 +88,12 @@ record StandbyRoutes(
     }
     branches.reconcileOrigin(tenant);
     state = tenantCatalog.getState();
-    StandbyControl.checkPromotable(tenant, state);
     boolean keepsCopy = request.isSet("keep_copy") || state.standby().skipsLoads();
-    if (!keepsCopy) {
-      StandbyControl.checkProven(tenant, state);
-    }
-    if (!request.isSet("dry_run") && keepsCopy) {
-      StandbyControl.requestPromotionWithoutLoads(tenantCatalog);
-    } else if (!request.isSet("dry_run")) {
-      StandbyControl.requestPromotion(tenantCatalog);
+    if (request.isSet("dry_run")) {
+      StandbyControl.checkPromotable(tenant, state, keepsCopy);
+    } else {
+      promotions.requestPromotion(
+          tenant, target -> StandbyControl.requestPromotion(target, keepsCopy, precondition));
     }
     boolean promoted = state.standby().phase() == StandbyState.Phase.PROMOTED;
     long syncPoint = StandbyStatus.compute(state).syncPoint();

@@ -42,7 +42,6 @@ import java.util.TreeMap;
 public final class BranchService {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
   private static final int THREAD_COUNT = 8;
-  private static final int FULL_THREAD_COUNT = 4;
 
   private final ServerContext context;
   private final Branches branches;
@@ -103,7 +102,7 @@ public final class BranchService {
     context.stalls().addSource(() -> service.deadlines.listStalls(context.ownership()::owns));
     context.repeatForOwnedTenants("branch", () -> INTERVAL, THREAD_COUNT, service::advancePhase);
     context.repeatForOwnedTenants(
-        "branch-full", () -> INTERVAL, FULL_THREAD_COUNT, service::writeFull);
+        "branch-full", () -> INTERVAL, LocalFullWriter.MAX_OPEN_FULLS, service::writeFull);
   }
 
   /** The source must not lose its quotas or grants because the remote cluster has none. */

@@ -1,15 +1,19 @@
 package dev.tallow.server.recovery;
 
+import dev.tallow.common.work.TaskRunner;
+import dev.tallow.rpc.api.ApiException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /** Detects pauses of this process, during which requests wait unread in its sockets. */
-final class PauseDetector {
+public final class PauseDetector {
   static final Duration TICK_INTERVAL = Duration.ofMillis(200);
   private static final long MIN_PAUSE_NANOS = Duration.ofSeconds(1).toNanos();
 
   /** A request that is read this soon after a pause may have arrived at its start. */
   private static final long BACKLOG_NANOS = Duration.ofSeconds(3).toNanos();
+
+  private static final Duration MAX_REQUEST_DELAY = Duration.ofSeconds(3);
 
   private final LongSupplier nanoTime;
   private long lastTick;
@@ -21,6 +25,26 @@ final class PauseDetector {
     this.lastTick = nanoTime.getAsLong();
     this.pauseStart = lastTick;
     this.backlogEnd = lastTick;
+  }
+
+  public static PauseDetector startDetector(TaskRunner tasks) {
+    PauseDetector pauses = new PauseDetector(System::nanoTime);
+    tasks.repeat("pause-detector", () -> TICK_INTERVAL, pauses::recordTick);
+    return pauses;
+  }
+
+  /**
+   * Refuses a request that a pause has delayed. Its client may have timed out, and sent the
+   * opposite request to another server. One that still waits repeats the request.
+   */
+  public synchronized void requireRecent(long receivedNanos) {
+    Duration age = getMaxAge(receivedNanos);
+    if (receivedNanos - backlogEnd < 0 && age.compareTo(MAX_REQUEST_DELAY) > 0) {
+      throw new ApiException(
+          ApiException.UNAVAILABLE,
+          "a pause of this server delayed the request by up to %d s, so it changed nothing; repeat it"
+              .formatted(age.toSeconds()));
+    }
   }
 
   /** Must run every {@link #TICK_INTERVAL}. */

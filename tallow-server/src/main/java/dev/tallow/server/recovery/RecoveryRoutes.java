@@ -87,7 +87,11 @@ record RecoveryRoutes(
           holdExecutor.submit(
               () -> HttpSiteReader.ofSource(context.settings().get()).readReport(branch.name())));
     }
-    new Branches(repository).requestFailback(branch, request.isSet("dry_run"));
+    new Branches(repository)
+        .requestFailback(
+            branch,
+            request.isSet("dry_run"),
+            () -> pauses.requireRecent(request.getReceivedNanos()));
     return describeFailback(branch);
   }
 
@@ -98,7 +102,7 @@ record RecoveryRoutes(
         failover.phase().toString(),
         failover.phase() == Failover.Phase.COMPLETE,
         branch.toString(),
-        failover.origin().toString(),
+        Branches.getSourceId(failover).toString(),
         Instant.ofEpochMilli(failover.syncPoint()),
         failover.error());
   }

@@ -12,6 +12,7 @@ import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.failover.NamespaceAdopter;
 import dev.tallow.remote.restore.DrillRunner;
 import dev.tallow.remote.restore.Restores;
+import dev.tallow.remote.standby.ErasedStandbys;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;
@@ -55,6 +56,10 @@ public final class RecoveryService {
         "erasure",
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
         eraser::deleteErasedObjects);
+    tasks.repeat(
+        "standby-erasure",
+        () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
+        () -> ErasedStandbys.dropEmptyNamespaces(repository, standby));
     NamespaceAdopter adopter =
         new NamespaceAdopter(
             repository, new UnfencedNamespaces(context.site()), restores, context.settings());
@@ -63,8 +68,7 @@ public final class RecoveryService {
         () -> ADOPTION_INTERVAL,
         () -> adopter.adoptNamespaces(context.listOwnedTenants()));
     tasks.repeat("hold-records", () -> HOLD_INTERVAL, repository.getHoldRecords()::loadEntries);
-    PauseDetector pauses = new PauseDetector(System::nanoTime);
-    tasks.repeat("pause-detector", () -> PauseDetector.TICK_INTERVAL, pauses::recordTick);
+    PauseDetector pauses = PauseDetector.startDetector(tasks);
     return new RecoveryRoutes(
             context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT), pauses)
         .listRoutes();

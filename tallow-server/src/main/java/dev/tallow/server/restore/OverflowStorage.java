@@ -15,14 +15,14 @@ import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Opens the directory under the remote HBase's root that lets restores run while the repository is
- * full.
+ * Opens the directory under the remote HBase's root that lets restores and promotions run while the
+ * repository is full.
  */
-final class OverflowStorage {
+public final class OverflowStorage {
   private OverflowStorage() {}
 
   /** Returns null if HBase is on a file system for which Tallow has no object store. */
-  static @Nullable Storage openIfSupported(ServerContext context) throws IOException {
+  public static @Nullable Storage openIfSupported(ServerContext context) throws IOException {
     Configuration configuration = context.site().getConfiguration();
     String repository = context.settings().get().get(SiteSettings.REPOSITORY).toString();
     String name =

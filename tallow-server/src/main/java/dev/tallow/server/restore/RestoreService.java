@@ -1,5 +1,6 @@
 package dev.tallow.server.restore;
 
+import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.store.Storage;
@@ -8,6 +9,7 @@ import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
+import dev.tallow.hbase.restore.OrphanedStaging;
 import dev.tallow.operations.access.AuditLog;
 import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.restore.RestoreContext;
@@ -98,7 +100,25 @@ public final class RestoreService implements Closeable {
             () -> Notifications.FALLBACK_INTERVAL,
             () -> checkOverflow(restoreContext.store(), audit));
     context.storage().notifications().subscribe("restores/active", topic -> overflowCheck.wake());
+    tasks.repeat(
+        "restore-orphans",
+        () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
+        () -> dropOrphanedStaging(context, restoreContext.store()));
     return new RestoreService(restoreContext, audit, sites.values());
+  }
+
+  /** One server does this. Other jobs report that HBase is down. */
+  private static void dropOrphanedStaging(ServerContext context, RestoreStore store) {
+    if (!context.ownership().owns("restore-orphans")) {
+      return;
+    }
+    Duration orphanAge = context.settings().get().get(CatalogSettings.ORPHAN_AGE);
+    try {
+      OrphanedStaging.dropNamespaces(
+          context.site(), store.getDirectory(), context.clock().millis() - orphanAge.toMillis());
+    } catch (IOException e) {
+      LOG.warn("cannot drop orphaned staging namespaces: {}", e.toString());
+    }
   }
 
   /** Other jobs report that the repository is full or that HBase's file system is down. */

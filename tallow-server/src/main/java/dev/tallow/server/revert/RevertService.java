@@ -14,6 +14,7 @@ import dev.tallow.remote.revert.RevertStore;
 import dev.tallow.remote.revert.Reverts;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.server.ServerContext;
+import dev.tallow.server.recovery.PauseDetector;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -30,6 +31,7 @@ public final class RevertService implements Closeable {
   private final ServerContext context;
   private final RevertContext reverts;
   private final RevertRunner runner;
+  private final PauseDetector pauses;
   private final KeyedJob<String> passes;
   private @Nullable HBaseSite source;
 
@@ -46,6 +48,7 @@ public final class RevertService implements Closeable {
             context.catalog(),
             store,
             spec -> new HBaseRevertTarget(getSource(), spec, budget));
+    pauses = PauseDetector.startDetector(context.tasks());
     runner = new RevertRunner(reverts, seals::add);
     passes = context.tasks().newKeyedJob("revert", THREAD_COUNT, this::advanceJob);
     Job listing =
@@ -57,7 +60,7 @@ public final class RevertService implements Closeable {
   }
 
   public List<Route> listRoutes() {
-    return new RevertRoutes(new Reverts(reverts)).listRoutes();
+    return new RevertRoutes(new Reverts(reverts), pauses).listRoutes();
   }
 
   private void wakeOwnedJobs() throws IOException {

@@ -2,9 +2,15 @@ package dev.tallow.server.standby;
 
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.Job;
 import dev.tallow.common.work.KeyedJob;
+import dev.tallow.common.work.Notifications;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.catalog.CompletedSteps;
+import dev.tallow.remote.catalog.OverflowPromotions;
+import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.TenantRepository;
+import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.JobWorkers;
 import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.remote.standby.StandbyApplier;
@@ -21,6 +27,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import org.slf4j.LoggerFactory;
 
 /** Runs the appliers of the tenants that this server owns, and its shares of any tenant's job. */
 public final class StandbyService implements Closeable {
@@ -41,9 +48,12 @@ public final class StandbyService implements Closeable {
   private final Executor readExecutor;
   private final JobWorkers workers;
   private final Map<TenantId, StandbyApplier> appliers = new ConcurrentHashMap<>();
+  private final OverflowPromotions promotions;
 
-  private StandbyService(ServerContext context, CompletedSteps steps) {
+  private StandbyService(
+      ServerContext context, CompletedSteps steps, OverflowPromotions promotions) {
     this.context = context;
+    this.promotions = promotions;
     this.stepQueue = StepQueue.of(steps, () -> appliers.size() >= MIN_TENANTS_TO_GROUP_STEPS);
     this.cluster = new HBaseStandby(context.site());
     int threadCount = context.settings().get().get(StandbySettings.LOAD_THREADS);
@@ -51,15 +61,30 @@ public final class StandbyService implements Closeable {
     this.readExecutor = context.tasks().newExecutor("standby-read", READ_THREAD_COUNT);
     this.workers =
         new JobWorkers(
-            context.tasks(), context.storage().notifications(), threadCount, this::createContext);
+            context.tasks(),
+            context.storage().notifications(),
+            threadCount,
+            tenant -> createContext(context.catalog().open(tenant)));
   }
 
   public HBaseStandby getCluster() {
     return cluster;
   }
 
-  public static StandbyService start(ServerContext context, CompletedSteps steps) {
-    StandbyService service = new StandbyService(context, steps);
+  public static StandbyService start(
+      ServerContext context, CompletedSteps steps, OverflowPromotions promotions) {
+    StandbyService service = new StandbyService(context, steps, promotions);
+    Job overflowCheck =
+        context
+            .tasks()
+            .repeat(
+                "promotion-overflow",
+                () -> Notifications.FALLBACK_INTERVAL,
+                service::checkOverflow);
+    context
+        .storage()
+        .notifications()
+        .subscribe(OverflowPromotions.TOPIC, topic -> overflowCheck.wake());
     context.tasks().repeat("standby-steps", () -> INTERVAL, steps::storeQueuedSteps);
 
     KeyedJob<TenantId> job =
@@ -101,9 +126,7 @@ public final class StandbyService implements Closeable {
   }
 
   private void applyLog(TenantId tenant) throws IOException, InterruptedException {
-    StandbyApplier applier =
-        appliers.computeIfAbsent(
-            tenant, key -> new StandbyApplier(workers.getWorker(key), stepQueue));
+    StandbyApplier applier = getApplier(tenant);
     Instant deadline = context.clock().instant().plus(TIME_SLICE);
     while (context.ownership().owns(tenant.name())) {
       if (isShadowed(tenant) || !applier.runOnce() || context.clock().instant().isAfter(deadline)) {
@@ -112,6 +135,34 @@ public final class StandbyService implements Closeable {
     }
     appliers.remove(tenant);
     applier.close();
+  }
+
+  /** Replaces the applier when a promotion moves to an overflow log, and when that log ends. */
+  private StandbyApplier getApplier(TenantId tenant) throws IOException {
+    TenantCatalog catalog = promotions.openCatalog(tenant);
+    StandbyApplier previous = appliers.get(tenant);
+    if (previous != null && previous.usesCatalog(catalog)) {
+      return previous;
+    }
+    StandbyApplier applier =
+        catalog instanceof TenantRepository
+            ? new StandbyApplier(workers.getWorker(tenant), stepQueue)
+            : new StandbyApplier(new JobWorker(createContext(catalog)), (key, step) -> false);
+    appliers.put(tenant, applier);
+    if (previous != null) {
+      previous.close();
+    }
+    return applier;
+  }
+
+  /** Other jobs report that the repository is full or that HBase's file system is down. */
+  private void checkOverflow() {
+    try {
+      promotions.synchronizeLogs();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(StandbyService.class)
+          .warn("cannot check the overflow storage for promotions: {}", e.toString());
+    }
   }
 
   /** Whether the namespace holds a promoted or protected copy of another id with the same name. */
@@ -125,9 +176,9 @@ public final class StandbyService implements Closeable {
     return new Predecessors(context.catalog(), context.storage()).blockStandby(tenant);
   }
 
-  private StandbyContext createContext(TenantId tenant) {
+  private StandbyContext createContext(TenantCatalog catalog) {
     return new StandbyContext(
-        context.catalog().open(tenant),
+        catalog,
         context.storage(),
         cluster,
         context.settings(),

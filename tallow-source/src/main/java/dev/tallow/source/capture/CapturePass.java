@@ -61,7 +61,8 @@ final class CapturePass {
       InstantSource clock,
       ShardBudget budget,
       long usedBytes,
-      PassReader.Window window)
+      PassReader.Window window,
+      SlowReads slowReads)
       throws IOException, InterruptedException {
     List<String> unfinished =
         servers.stream().filter(server -> !base.getServer(server).finished()).toList();
@@ -72,7 +73,15 @@ final class CapturePass {
     Map<StreamId, WalPosition> ends = Maps.toMap(listUnreadStreams(), this::getEnd);
     PassReader reader =
         new PassReader(
-            base, source, calls, batch, ends, sampleTime, latestTime, startReadTimer(clock));
+            base,
+            source,
+            calls,
+            slowReads,
+            batch,
+            ends,
+            sampleTime,
+            latestTime,
+            startReadTimer(clock));
     reads = reader.readStreams(budget, usedBytes, window);
     outOfSpace = reader.isOutOfSpace();
   }
@@ -269,7 +278,7 @@ final class CapturePass {
         lagging.put(server, cursor.progress().withBlockingServer(server));
       }
       for (String tenant : cursor.heldTenants()) {
-        limits.merge(tenant, Progress.NONE.withBlockingServer(server), Progress::limitTo);
+        limits.merge(tenant, getHoldLimit(server, cursor, tenant), Progress::limitTo);
       }
     }
     Map<String, Set<String>> tenantsByServer =
@@ -292,6 +301,18 @@ final class CapturePass {
       }
     }
     return result;
+  }
+
+  /**
+   * Returns the limit of a tenant in {@code cursor.heldTenants()}. Once a RegionServer's hold has
+   * ended, only barriers wait for its unread marker, whose time will exceed the server's progress.
+   * The resolved time must advance, because the backlog before the marker may not fit in the shard.
+   */
+  private Progress getHoldLimit(String server, ServerCursor cursor, String tenant) {
+    WalSource.Sample sample = samples.get(server);
+    return sample == null || sample.heldTenants().contains(tenant) || source.isJournal(server)
+        ? Progress.NONE.withBlockingServer(server)
+        : new Progress(cursor.progress().time(), 0, cursor.progress().scannedPass(), server);
   }
 
   private Progress getCompleteProgress() {

@@ -38,6 +38,7 @@ final class PassReader {
   private final ShardState base;
   private final WalSource source;
   private final ServerCalls calls;
+  private final SlowReads slowReads;
   private final BatchBuilder batches;
   private final Map<StreamId, WalPosition> ends;
   private final long sampleTime;
@@ -63,6 +64,7 @@ final class PassReader {
       ShardState base,
       WalSource source,
       ServerCalls calls,
+      SlowReads slowReads,
       BatchBuilder batches,
       Map<StreamId, WalPosition> ends,
       long sampleTime,
@@ -71,6 +73,7 @@ final class PassReader {
     this.base = base;
     this.source = source;
     this.calls = calls;
+    this.slowReads = slowReads;
     this.batches = batches;
     this.ends = ends;
     this.sampleTime = sampleTime;
@@ -88,7 +91,8 @@ final class PassReader {
       long firstTime = getNextTime(unread.get(0));
       boolean windowed = usedBytes + batches.getStoredBytes() > budget.getSealPressureBytes();
       long lastTime = windowed ? firstTime + window.millis : Long.MAX_VALUE;
-      List<StreamId> streams = unread.stream().filter(id -> getNextTime(id) <= lastTime).toList();
+      List<StreamId> streams =
+          unread.stream().filter(id -> isInWindow(id, getNextTime(id), lastTime)).toList();
       long roundBytes = Math.min(passBytes - batches.getStoredBytes(), batches.getOpenSpaceBytes());
       Set<StreamId> continued = readRound(streams, budget, roundBytes, lastTime);
       unread.removeAll(Sets.difference(Set.copyOf(streams), continued));
@@ -130,6 +134,7 @@ final class PassReader {
             stream -> readStream(stream, previousReads.get(stream), budget, maxBytes, lastTime))
         .forEach(
             (stream, read) -> {
+              slowReads.releaseRead(stream, read.getPosition());
               if (batches.tryAdd(read)) {
                 boolean advanced = !read.getPosition().equals(getCursor(stream).position());
                 reads.put(stream, read);
@@ -151,7 +156,8 @@ final class PassReader {
       long lastTime)
       throws IOException {
     // A compressed WAL, or a large last entry, can yield more than a batch holds.
-    for (long limit = maxBytes; ; limit = Math.max(1, limit / 8)) {
+    long limit = maxBytes;
+    while (true) {
       StreamRead read =
           previous == null ? new StreamRead(base, stream, latestTime) : new StreamRead(previous);
       try (LargeEntryBudget.Lease lease = batches.openLease()) {
@@ -159,9 +165,14 @@ final class PassReader {
         read.compress();
         lease.retainBytes(read.getStoredBytes());
       }
-      if (read.getStoredBytes() <= budget.batchBytes() * 3 / 2 || limit == 1) {
+      // A slow read is repeated only to separate an entry that no shard can hold from the others.
+      boolean slow = slowReads.hasRead(stream);
+      if (limit == 1
+          || read.getStoredBytes()
+              <= (slow ? budget.getPinnedBytes() : budget.batchBytes() * 3 / 2)) {
         return read;
       }
+      limit = slow ? 1 : Math.max(1, limit / 8);
     }
   }
 
@@ -174,19 +185,22 @@ final class PassReader {
       long callBytes = Math.min(SOURCE_READ_BYTES, walLimit - read.getWalBytes());
       advanced =
           read.append(
-              source.read(
-                  stream.server(),
-                  stream.stream(),
-                  read.getPosition(),
-                  getEnd(stream),
-                  callBytes,
-                  lease));
+              slowReads.readEntries(stream, read.getPosition(), getEnd(stream), callBytes, lease));
     } while (advanced
+        && !slowReads.hasRead(stream)
         && !lease.isRefused()
         && read.getWalBytes() < walLimit
         && read.getRawBytes() < maxBytes
-        && read.getLastTime() <= lastTime
+        && isInWindow(stream, read.getLastTime(), lastTime)
         && hasTimeLeft.getAsBoolean());
+  }
+
+  /**
+   * The journal takes no space in batches, and the holds that keep a full shard from being sealed
+   * end only when it is read.
+   */
+  private boolean isInWindow(StreamId stream, long time, long lastTime) {
+    return time <= lastTime || source.isJournal(stream.server());
   }
 
   private long getNextTime(StreamId stream) {

@@ -35,6 +35,7 @@ public final class ShardCapture {
   private final Ownership ownership;
   private final InstantSource clock;
   private final ServerCalls calls;
+  private final SlowReads slowReads;
   private final Executor executor;
   private final PassReader.Window window = new PassReader.Window();
   private final PendingSamples pendingSamples = new PendingSamples();
@@ -70,6 +71,7 @@ public final class ShardCapture {
     this.ownership = ownership;
     this.clock = clock;
     this.calls = new ServerCalls(executor, stalls);
+    this.slowReads = new SlowReads(source, clock);
     this.executor = executor;
   }
 
@@ -114,7 +116,7 @@ public final class ShardCapture {
     try (BatchBuilder batches =
         new BatchBuilder(base, shard, ownership, budget, usedBytes, executor)) {
       pass = new CapturePass(base, source, calls, batches, sampleTime, minLossEndTime);
-      pass.read(servers, clock, budget, usedBytes, window);
+      pass.read(servers, clock, budget, usedBytes, window, slowReads);
       if (shards.getView().needsLookahead(budget)) {
         pass.scanBacklog(clock);
       }

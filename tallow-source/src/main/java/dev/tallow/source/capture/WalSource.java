@@ -25,6 +25,14 @@ public interface WalSource {
    */
   Set<String> listServers() throws IOException;
 
+  /**
+   * Whether {@code server} is the master's journal. Its entries have no cells, and a later one can
+   * cancel an earlier one.
+   */
+  default boolean isJournal(String server) {
+    return false;
+  }
+
   /** Lists the namespaces that exist now, without {@code hbase}. */
   Set<String> listTenants() throws IOException;
 

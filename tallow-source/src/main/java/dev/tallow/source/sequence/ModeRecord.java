@@ -40,7 +40,7 @@ public final class ModeRecord {
       return;
     }
     lastChecked = null;
-    // The configuration decides an exclusion, which ends what an operator requested before it.
+    // The configuration decides an exclusion, which ends an earlier removal but no pause.
     Optional<Mode> requested = source.findMode(tenant).filter(mode -> mode != Mode.EXCLUDED);
     if (state.mode() != requested.orElse(Mode.ACTIVE)) {
       if (requested.isPresent() && state.mode() != Mode.EXCLUDED) {
@@ -48,7 +48,9 @@ public final class ModeRecord {
         queue.setMode(requested.get());
         return;
       }
-      source.recordMode(tenant, state.mode());
+      if (!requested.equals(Optional.of(Mode.PAUSED))) {
+        source.recordMode(tenant, state.mode());
+      }
     }
     lastChecked = new TenantMode(tenant, state.mode());
   }

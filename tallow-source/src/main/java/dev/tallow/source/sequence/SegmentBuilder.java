@@ -19,6 +19,7 @@ import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.PartStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,8 +50,13 @@ final class SegmentBuilder {
     }
   }
 
-  SegmentBuilder(Storage storage, Shards shards, WalSource source, SealExecutors executors) {
-    this(storage, shards, source, executors, new SliceReader(storage.objects()));
+  SegmentBuilder(
+      Storage storage,
+      Shards shards,
+      WalSource source,
+      SealExecutors executors,
+      InstantSource clock) {
+    this(storage, shards, source, executors, new SliceReader(storage.objects(), clock));
   }
 
   private SegmentBuilder(

@@ -109,7 +109,7 @@ public final class Sequencer implements CaptureClock {
     this.settings = settings;
     this.ownership = ownership;
     this.clock = clock;
-    this.builder = new SegmentBuilder(storage, shards, source, executors);
+    this.builder = new SegmentBuilder(storage, shards, source, executors, clock);
     this.exchange =
         new PartExchange(
             storage,
@@ -186,7 +186,7 @@ public final class Sequencer implements CaptureClock {
             || request != null
             || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
     boolean sealed = true;
-    while (sealed && register(tenant, queue, timeline, memory.identity)) {
+    while (sealed && register(tenant, queue, timeline, limit, memory.identity)) {
       memory.modeRecord.restoreMode(queue);
       sealed = sealNext(tenant, queue, timeline, view.getCollectedTo(tenant), limit, due, interval);
     }
@@ -267,11 +267,11 @@ public final class Sequencer implements CaptureClock {
    * Gives a namespace a tenant id if it exists, or has a drop to seal; returns whether it has one.
    */
   private boolean register(
-      String tenant, TenantSpool queue, Timeline timeline, TenantIdentity identity)
+      String tenant, TenantSpool queue, Timeline timeline, long limit, TenantIdentity identity)
       throws IOException {
     return queue.getState().tenant() != null
         || (SelectionSettings.isIncluded(settings.get(), tenant)
-            && identity.registerTenant(queue, timeline, namespaces.contains(tenant)));
+            && identity.registerTenant(queue, timeline, namespaces.contains(tenant), limit));
   }
 
   /** Returns whether it sealed a segment. */

@@ -1,5 +1,6 @@
 package dev.tallow.source.sequence;
 
+import com.google.common.base.Ticker;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.tallow.common.store.Checksums;
@@ -10,7 +11,9 @@ import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Reads the cells of slices. Small slices go through a block cache, so that the tenants of one
@@ -25,19 +28,27 @@ final class SliceReader {
   private static final long CACHE_BYTES = 96L << 20;
 
   private final ObjectStore objects;
-  private final Cache<Block, byte[]> blocks =
-      CacheBuilder.newBuilder()
-          .maximumWeight(CACHE_BYTES)
-          .weigher((Block block, byte[] content) -> content.length + 256)
-          // An agent seals its tenants together, and the garbage collector copies what outlives
-          // that.
-          .expireAfterAccess(Duration.ofSeconds(3))
-          .build();
+  private final Cache<Block, byte[]> blocks;
 
   private record Block(String batch, int offset, int length) {}
 
-  SliceReader(ObjectStore objects) {
+  SliceReader(ObjectStore objects, InstantSource clock) {
     this.objects = objects;
+    this.blocks =
+        CacheBuilder.newBuilder()
+            .maximumWeight(CACHE_BYTES)
+            .weigher((Block block, byte[] content) -> content.length + 256)
+            // An agent seals its tenants together, and the garbage collector copies what outlives
+            // that.
+            .expireAfterAccess(Duration.ofSeconds(3))
+            .ticker(
+                new Ticker() {
+                  @Override
+                  public long read() {
+                    return TimeUnit.MILLISECONDS.toNanos(clock.millis());
+                  }
+                })
+            .build();
   }
 
   /** Returns the verified content of {@code extent}. */

@@ -25,6 +25,9 @@ final class TenantIdentity {
           Gap.Cause.CAPTURE_LOSS,
           "the spool was emptied or replaced by a copy without the tenant's id");
 
+  /** Other tenants' seals usually relieve a shard within this many polls. */
+  private static final int MAX_PRESSURE_POLL_COUNT = 10;
+
   private final String name;
   private final WalSource source;
   private final Shards shards;
@@ -34,6 +37,9 @@ final class TenantIdentity {
 
   /** Started when the queue was found to lack a recorded id. */
   private CaptureClock.@Nullable Barrier lostIdBarrier;
+
+  /** The consecutive polls of {@link #lostIdBarrier} that found a shard under pressure. */
+  private int pressurePollCount;
 
   /** A {@link SpoolState#lastIncarnation} that no recorded one exceeded; -1 if there is none. */
   private long verifiedIncarnation = -1;
@@ -55,11 +61,14 @@ final class TenantIdentity {
    * returns whether it has one then.
    *
    * @param listed whether a recent listing of the namespaces had this one
+   * @param sealableTime the time up to which {@code timeline} is final
    */
-  boolean registerTenant(TenantSpool queue, Timeline timeline, boolean listed) throws IOException {
+  boolean registerTenant(TenantSpool queue, Timeline timeline, boolean listed, long sealableTime)
+      throws IOException {
     long sealedTo = queue.getState().sealedTo();
     OptionalLong lostIncarnation = findLostIncarnation(queue.getState());
-    if (lostIncarnation.isPresent() && !prepareLostId(queue, lostIncarnation.getAsLong())) {
+    if (lostIncarnation.isPresent()
+        && !prepareLostId(queue, lostIncarnation.getAsLong(), sealableTime)) {
       return queue.refresh().tenant() != null;
     }
     boolean droppedLater =
@@ -90,14 +99,21 @@ final class TenantIdentity {
    * its predecessors again, which would otherwise end the id; a gap then covers them. If the
    * namespace is gone, the id ends, unless its drop was shipped before.
    */
-  private boolean prepareLostId(TenantSpool queue, long incarnation) throws IOException {
+  private boolean prepareLostId(TenantSpool queue, long incarnation, long sealableTime)
+      throws IOException {
     if (lostIdBarrier == null) {
       lostIdBarrier = captureClock.startBarrier(name);
+      pressurePollCount = 0;
     }
-    boolean caughtUp = lostIdBarrier.poll().isPresent();
+    OptionalLong barrierTime = lostIdBarrier.poll();
+    boolean caughtUp = barrierTime.isPresent();
+    // A gap beyond sealableTime frees openings that must still order their unread predecessors.
+    boolean isFinal = caughtUp && barrierTime.getAsLong() <= sealableTime;
     // Capture cannot pass the barrier if unsealed slices fill its shards.
-    if (!caughtUp
-        && shards.getView().getLargestShardBytes() <= shards.getBudget().getSealPressureBytes()) {
+    boolean hasPressure =
+        shards.getView().getLargestShardBytes() > shards.getBudget().getSealPressureBytes();
+    pressurePollCount = hasPressure ? pressurePollCount + 1 : 0;
+    if (!isFinal && pressurePollCount < MAX_PRESSURE_POLL_COUNT) {
       return false;
     }
     long time = shards.getView().getProgress(name).time();
@@ -120,7 +136,11 @@ final class TenantIdentity {
     if (!needsGap) {
       return true;
     }
-    queue.registerWithGap(incarnation, LOST_ID, Math.max(time, timeline.getLastTime()), !exists);
+    long gapEnd =
+        isFinal && exists && timeline.findDropTime(sealableTime, Long.MAX_VALUE).isEmpty()
+            ? sealableTime
+            : Math.max(time, timeline.getLastTime());
+    queue.registerWithGap(incarnation, LOST_ID, gapEnd, !exists);
     return false;
   }
 

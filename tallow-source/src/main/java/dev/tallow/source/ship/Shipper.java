@@ -48,6 +48,8 @@ public final class Shipper {
   private volatile Runnable shipmentListener = () -> {};
   private CompletableFuture<?> heartbeat = CompletableFuture.completedFuture(null);
 
+  private CompletableFuture<?> dropRequest = CompletableFuture.completedFuture(null);
+
   private record Ranked(TenantShipper tenant, long rank) {}
 
   /** {@code executor} runs the spool's operations. */
@@ -157,11 +159,15 @@ public final class Shipper {
         settings.get(LinkSettings.BANDWIDTH).getRate(clock.millis()) * LOOKAHEAD_SECONDS);
   }
 
-  /** Sends the idle ranges of all tenants in one request, unless the last one is unanswered. */
+  /**
+   * Sends the idle ranges of all tenants and one confirmed drop, unless the last ranges are
+   * unanswered.
+   */
   public void sendHeartbeat() throws IOException {
     if (!heartbeat.isDone() || !transport.isUp()) {
       return;
     }
+    repeatConfirmedDrop();
     Map<TenantId, Segment> ranges = new TreeMap<>();
     for (TenantShipper tenant : tenants.values()) {
       tenant.collectIdleRange(ranges);
@@ -174,6 +180,17 @@ public final class Shipper {
               LOG.warn("the heartbeat failed: {}", IoFutures.unwrap(failure).toString());
             }
           });
+    }
+  }
+
+  /** A request that fails is repeated like one that succeeds. */
+  private void repeatConfirmedDrop() {
+    if (dropRequest.isDone()) {
+      tenants.values().stream()
+          .sorted(Comparator.comparingLong(TenantShipper::getDropRepeatTime))
+          .flatMap(tenant -> tenant.claimConfirmedDrop().stream())
+          .findFirst()
+          .ifPresent(drop -> dropRequest = transport.sendShipment(drop, new byte[0]));
     }
   }
 

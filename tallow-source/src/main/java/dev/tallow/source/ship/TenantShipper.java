@@ -48,6 +48,7 @@ final class TenantShipper {
 
   private static final Backoff BACKOFF =
       new Backoff(Duration.ofMillis(250), Duration.ofSeconds(16));
+  private static final long DROP_REPEAT_MILLIS = 30_000;
   private static final int MAX_SHIPMENT_COUNT = 128;
   private static final int READ_RANGE_BYTES = 2 << 20;
   private static final Duration WRITE_RATE_DECAY = Duration.ofSeconds(60);
@@ -72,6 +73,7 @@ final class TenantShipper {
   private int shipmentCount;
   private int failureCount;
   private long retryTime;
+  private long dropRepeatTime;
 
   /** The start of a segment that could not be read. Only older segments are shipped. */
   private long unreadableFrom;
@@ -277,6 +279,12 @@ final class TenantShipper {
         () -> {
           if (receipt.logEnd() >= shipment.segments().get(0).to()) {
             spool.release(shipment.tenant(), findReleaseTime(shipment, receipt));
+            if (receipt.dropped()
+                && hasMasterStart(shipment)
+                && shipment.tenant().equals(spool.getState().tenant())) {
+              // A rollback of the source undid the drop. An idle namespace ships nothing further.
+              spool.endTenant(shipment.tenant());
+            }
           } else if (receipt.dropped() && !receipt.partsMissing()) {
             // The refused log belongs to a later namespace of this name, which needs its own id.
             spool.endTenant(shipment.tenant());
@@ -292,6 +300,10 @@ final class TenantShipper {
           return receipt;
         },
         executor);
+  }
+
+  private static boolean hasMasterStart(Shipment shipment) {
+    return shipment.segments().stream().anyMatch(segment -> !segment.listMasterStarts().isEmpty());
   }
 
   /**
@@ -341,6 +353,26 @@ final class TenantShipper {
           delayMillis,
           IoFutures.unwrap(failure).toString());
     }
+  }
+
+  /**
+   * Returns the namespace's confirmed drop, at most once per {@link #DROP_REPEAT_MILLIS}. Nothing
+   * else tells an older copy of the repository about it.
+   */
+  synchronized Optional<Shipment> claimConfirmedDrop() {
+    if (state.tenant() != null
+        || state.lastIncarnation() == 0
+        || !state.queue().isEmpty()
+        || Math.abs(clock.millis() - dropRepeatTime) < DROP_REPEAT_MILLIS) {
+      return Optional.empty();
+    }
+    dropRepeatTime = clock.millis();
+    return Optional.of(
+        Shipment.ofConfirmedDrop(new TenantId(name, state.lastIncarnation()), state.sealedTo()));
+  }
+
+  synchronized long getDropRepeatTime() {
+    return dropRepeatTime;
   }
 
   /** Adds the idle range, if everything before it is confirmed. */

@@ -221,6 +221,7 @@ final class BufferedQueue implements TenantSpool {
         }
         if (queue.getState().sealedTo() < confirmedTo) {
           spool.recordWatermarks();
+          commitUnrecordedWatermark();
         }
         if (oldest == null) {
           return;
@@ -236,6 +237,17 @@ final class BufferedQueue implements TenantSpool {
           }
         }
       }
+    }
+  }
+
+  /**
+   * Only a namespace's newest id has a recorded watermark. An older copy of the spool can bring
+   * back an earlier id, whose queue would refuse every segment after {@link #watermark}.
+   */
+  private void commitUnrecordedWatermark() throws IOException {
+    Watermark current = findWatermark();
+    if (current != null && !current.listChanges(queue.getState()).isEmpty()) {
+      queue.commit(current::listChanges);
     }
   }
 

@@ -53,6 +53,8 @@ final class OperationSizes {
       return sumSchemaBytes(alter.schema());
     } else if (operation instanceof Operation.PurgeTombstones purge) {
       return sumKeyBytes(purge.range());
+    } else if (operation instanceof Operation.DefineRegion region) {
+      return sumKeyBytes(region.range());
     } else if (operation instanceof Operation.UncoverCells uncover) {
       return sumKeyBytes(uncover.range()) + 2 * RECORD_BYTES;
     }

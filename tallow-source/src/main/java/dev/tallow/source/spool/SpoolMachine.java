@@ -66,14 +66,16 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
     if (change instanceof SpoolChange.Register register) {
       Preconditions.checkState(tenant == null, "tenant %s is already registered", tenant);
       tenant = register.tenant();
+      // The next customer with this name inherits nothing.
+      mode = state.lastIncarnation() > 0 && mode.isProtected() ? SpoolState.Mode.ACTIVE : mode;
     } else if (change instanceof SpoolChange.Append append) {
       queue = appendSegment(state, append.segment());
       sealedTo = append.segment().to();
       openGap = OpenGap.findAfter(openGap, append.segment());
       if (append.segment().dropsNamespace()) {
-        // The next customer with this name inherits nothing.
+        // A pause keeps the queued log unsent until the next tenant of this name registers.
         tenant = null;
-        mode = SpoolState.Mode.ACTIVE;
+        mode = mode.isProtected() ? mode : SpoolState.Mode.ACTIVE;
         eviction = null;
       }
     } else if (change instanceof SpoolChange.Replace replace) {

@@ -17,6 +17,7 @@ import dev.tallow.source.spool.PartStore;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -50,7 +51,11 @@ class SegmentBuilderTest {
     List<Slice.Marker> markers = List.of(new Slice.Marker("t", null, 5, 0, null, "load"));
     Timeline timeline = new Timeline(List.of(new Slice("1", "a", List.of(), markers, null, null)));
     return new SegmentBuilder(
-            Storages.open(new FileObjectStore(directory)), null, source, SealExecutors.DIRECT)
+            Storages.open(new FileObjectStore(directory)),
+            null,
+            source,
+            SealExecutors.DIRECT,
+            InstantSource.system())
         .build(
             parts, new TenantId("a", 1), timeline, CellSelection.ofRange(timeline, 0, 10), 1 << 20)
         .orElseThrow();

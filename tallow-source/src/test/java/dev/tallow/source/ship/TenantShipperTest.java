@@ -55,21 +55,9 @@ class TenantShipperTest {
   @Test
   void masterStartWithinTheRemoteLogStaysQueuedUntilAServerHasExaminedIt(@TempDir Path directory)
       throws IOException {
-    TenantSpool queue =
-        new CappedSpool(Storages.open(new FileObjectStore(directory)), settings, clock).open("a");
-    queue.register();
+    TenantSpool queue = createQueue(directory);
     queue.append(createSegment(0, 10, new Operation.DropTable("t")));
-    TenantShipper shipper =
-        new TenantShipper(
-            "a",
-            queue,
-            new ManualTransport(),
-            new Priorities(settings, clock),
-            clock,
-            Runnable::run,
-            () -> {});
-    shipper.updateState();
-    shipper.startShipment(true);
+    TenantShipper shipper = startShipper(queue);
     Segment restart = createSegment(10, 20, new Operation.StartMaster(90));
     queue.append(restart);
 
@@ -87,5 +75,39 @@ class TenantShipperTest {
 
   private static Segment createSegment(long from, long to, Operation operation) {
     return new Segment(from, to, List.of(), List.of(new TimedOperation(from + 1, operation)), null);
+  }
+
+  @Test
+  void masterStartWithinTheLogOfADroppedTenantEndsItsId(@TempDir Path directory)
+      throws IOException {
+    TenantSpool queue = createQueue(directory);
+    queue.append(createSegment(0, 10, new Operation.StartMaster(90)));
+    startShipper(queue);
+
+    receipts.get(0).complete(new Shipment.Receipt(50, false, true));
+
+    assertThat(queue.refresh().tenant()).isNull();
+  }
+
+  private TenantSpool createQueue(Path directory) throws IOException {
+    TenantSpool queue =
+        new CappedSpool(Storages.open(new FileObjectStore(directory)), settings, clock).open("a");
+    queue.register();
+    return queue;
+  }
+
+  private TenantShipper startShipper(TenantSpool queue) throws IOException {
+    TenantShipper shipper =
+        new TenantShipper(
+            "a",
+            queue,
+            new ManualTransport(),
+            new Priorities(settings, clock),
+            clock,
+            Runnable::run,
+            () -> {});
+    shipper.updateState();
+    shipper.startShipment(true);
+    return shipper;
   }
 }

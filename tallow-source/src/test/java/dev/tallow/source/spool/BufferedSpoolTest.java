@@ -111,6 +111,17 @@ class BufferedSpoolTest {
   }
 
   @Test
+  void queueContinuesAlthoughALaterIdHasTheRecordedWatermark() throws IOException {
+    queue.release(tenant, sealSegment(100).to());
+    // What an agent knows after the spool returned to a copy from before a drop.
+    TenantId laterId = new TenantId(NAME, tenant.incarnation() + 1);
+    durable.getWatermarks().recordFacts(Map.of(NAME, new Watermark(laterId, 0, time.get())));
+    linkUp.set(false);
+
+    assertQueued(sealSegment(100));
+  }
+
+  @Test
   void overdueSegmentIsQueuedAfterTheConfirmedOne() throws IOException {
     Segment confirmed = sealSegment(100);
     Segment overdue = sealSegment(100);

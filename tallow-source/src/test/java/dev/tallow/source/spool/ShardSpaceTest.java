@@ -255,7 +255,7 @@ class ShardSpaceTest {
   }
 
   /** One server with more unread entries than a shard holds. */
-  private static class Backlog implements WalSource {
+  static class Backlog implements WalSource {
     @Override
     public Set<String> listServers() throws IOException {
       return Set.of("server");
@@ -278,8 +278,8 @@ class ShardSpaceTest {
     }
 
     @Override
-    public Read read(
-        String server, String stream, WalPosition from, WalPosition end, long maxBytes) {
+    public Read read(String server, String stream, WalPosition from, WalPosition end, long maxBytes)
+        throws IOException {
       RegionEpoch epoch = new RegionEpoch(server, 1, 1, KeyRange.ALL);
       byte[] key = {'k'};
       Random random = new Random(from.offset());

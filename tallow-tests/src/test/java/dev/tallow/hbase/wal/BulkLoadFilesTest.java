@@ -14,6 +14,7 @@ import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,6 +22,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import javax.crypto.KeyGenerator;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FileUtil;
@@ -33,9 +35,14 @@ import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.io.hfile.HFile;
+import org.apache.hadoop.hbase.io.hfile.HFileContextBuilder;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.security.EncryptionUtil;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.util.FSTableDescriptors;
 import org.apache.hadoop.hbase.util.Pair;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -167,6 +174,67 @@ class BulkLoadFilesTest {
           .hasRootCauseInstanceOf(ChecksumException.class)
           .isNotInstanceOf(CorruptObjectException.class);
     }
+  }
+
+  @Test
+  void fileUnderTheMasterKeyOfADroppedTableIsReportedAsUnreadable() throws Exception {
+    BulkLoadReference load = storeEncryptedFile();
+
+    try (BulkLoadFiles loads = new BulkLoadFiles(createConfiguration())) {
+      assertThatThrownBy(() -> loads.openCursor(load)).isInstanceOf(CorruptObjectException.class);
+    }
+  }
+
+  @Test
+  void onlyAReplacedMasterKeyMakesTheFileOfAnExistingTableUnreadable() throws Exception {
+    BulkLoadReference load = storeEncryptedFile();
+    new FSTableDescriptors(createConfiguration())
+        .createTableDescriptor(
+            TableDescriptorBuilder.newBuilder(load.table())
+                .setColumnFamily(ColumnFamilyDescriptorBuilder.of(FAMILY))
+                .build());
+
+    try (BulkLoadFiles withoutKeys = new BulkLoadFiles(createConfiguration());
+        BulkLoadFiles withOtherKey = new BulkLoadFiles(createMasterKey("other"))) {
+      assertThatThrownBy(() -> withoutKeys.openCursor(load))
+          .isNotInstanceOf(CorruptObjectException.class);
+      assertThatThrownBy(() -> withOtherKey.openCursor(load))
+          .isInstanceOf(CorruptObjectException.class);
+    }
+  }
+
+  /** Returns a configuration whose key store has only a new master key. */
+  private Configuration createMasterKey(String name) throws Exception {
+    char[] password = "test".toCharArray();
+    KeyStore keys = KeyStore.getInstance("JCEKS");
+    keys.load(null, password);
+    keys.setKeyEntry(name, KeyGenerator.getInstance("AES").generateKey(), password, null);
+    File file = new File(directory, name + ".jceks");
+    try (OutputStream output = Files.newOutputStream(file.toPath())) {
+      keys.store(output, password);
+    }
+    Configuration configuration = createConfiguration();
+    configuration.set(
+        HConstants.CRYPTO_KEYPROVIDER_PARAMETERS_KEY, "jceks://" + file + "?password=test");
+    configuration.set(HConstants.CRYPTO_MASTERKEY_NAME_CONF_KEY, name);
+    return configuration;
+  }
+
+  private BulkLoadReference storeEncryptedFile() throws Exception {
+    Configuration store = createMasterKey("tenant");
+    var family = ColumnFamilyDescriptorBuilder.newBuilder(FAMILY).setEncryptionType("AES").build();
+    Path path = new Path(new Path(directory.toURI()), "data/default/t/ab/f/cd");
+    try (HFile.Writer writer =
+        HFile.getWriterFactoryNoCache(store)
+            .withPath(path.getFileSystem(store), path)
+            .withFileContext(
+                new HFileContextBuilder()
+                    .withEncryptionContext(EncryptionUtil.createEncryptionContext(store, family))
+                    .build())
+            .create()) {
+      writer.append(createCell("r", "f", "q", "v"));
+    }
+    return new BulkLoadReference(TableName.valueOf("t"), "ab", 9, List.of("f/cd"));
   }
 
   private Configuration createConfiguration() {

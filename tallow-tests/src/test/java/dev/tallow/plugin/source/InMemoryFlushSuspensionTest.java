@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.FutureTask;
@@ -21,8 +20,6 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
-import org.apache.hadoop.hbase.Coprocessor;
-import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.MemoryCompactionPolicy;
 import org.apache.hadoop.hbase.client.Append;
@@ -32,12 +29,10 @@ import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RowMutations;
-import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.CompactingMemStore;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.KeyValueScanner;
-import org.apache.hadoop.hbase.regionserver.RegionCoprocessorHost;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -170,21 +165,7 @@ class InMemoryFlushSuspensionTest {
               }
               return result;
             });
-    var configuration = HBaseConfiguration.create();
-    RegionCoprocessorHost host =
-        new RegionCoprocessorHost(region, null, configuration) {
-          @Override
-          public RegionCoprocessor checkAndGetInstance(Class<?> type) {
-            return new RegionCoprocessor() {
-              @Override
-              public Optional<RegionObserver> getRegionObserver() {
-                return Optional.of(observer);
-              }
-            };
-          }
-        };
-    host.load(RegionCoprocessor.class, Coprocessor.PRIORITY_SYSTEM, configuration);
-    region.setCoprocessorHost(host);
+    LocalRegions.loadObserver(region, observer);
     return region;
   }
 

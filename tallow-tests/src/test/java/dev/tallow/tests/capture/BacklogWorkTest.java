@@ -150,13 +150,13 @@ class BacklogWorkTest {
     run.source.setHeldTenants(Set.of("tenant0"));
     run.runStep();
     run.source.setHeldTenants(Set.of());
-    long heldTime =
+    long heldPass =
         run.shards.listShards().stream()
-            .mapToLong(shard -> run.shards.getView().getState(shard).getProgress("tenant0").time())
+            .mapToLong(shard -> run.shards.getView().getState(shard).getProgress("tenant0").pass())
             .max()
             .orElseThrow();
 
-    run.trailUntil(() -> run.getCapturedTime("tenant0") > heldTime);
+    run.trailUntil(() -> run.shards.getView().getProgress("tenant0").pass() > heldPass);
 
     assertThat(run.getCapturedTime("tenant0")).isGreaterThan(heldSampleTime);
   }

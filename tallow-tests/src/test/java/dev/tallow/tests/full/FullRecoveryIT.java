@@ -13,6 +13,7 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -22,7 +23,6 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Fulls through crashes, an outage, a cancellation and DDL. */
 class FullRecoveryIT {
@@ -60,22 +60,35 @@ class FullRecoveryIT {
   }
 
   @Test
-  @ExpectedToFail(value = "the log has no splits", withExceptions = AssertionError.class)
   void restoreHasASplitThatFollowsTheFull() throws Exception {
     FullTestTenant tenant = new FullTestTenant(FIXTURE, "split_later");
     TableName table = tenant.createTable("t", ColumnFamilyDescriptorBuilder.of(FAMILY));
     tenant.putRows(table, IntStream.range(0, 100), 100);
     tenant.waitUntilBackedUp();
-    tenant.admin.split(table, new byte[] {'8'});
-    await().atMost(TIMEOUT).until(() -> tenant.admin.getRegions(table).size() == 2);
+    byte[] parent = tenant.admin.getRegions(table).get(0).getRegionName();
+    tenant
+        .admin
+        .splitRegionAsync(parent, new byte[] {'8'})
+        .get(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     tenant.waitUntilBackedUp();
 
+    assertRestoredRegionCount(tenant, 2);
+
+    tenant.admin.disableTable(table);
+    tenant.admin.truncateTable(table, false);
+    tenant.waitUntilBackedUp();
+    assertRestoredRegionCount(tenant, 1);
+  }
+
+  private static void assertRestoredRegionCount(FullTestTenant tenant, int expectedCount)
+      throws Exception {
+    String namespace = "split_copy" + expectedCount;
     var restore =
-        FIXTURE.runCommand("restore", tenant.name, "--latest", "--to-namespace", "split_copy");
+        FIXTURE.runCommand("restore", tenant.name, "--latest", "--to-namespace", namespace);
 
     checkState(restore.exitCode() == 0, "the restore failed: %s", restore);
     try (Admin remote = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
-      assertThat(remote.getRegions(TableName.valueOf("split_copy:t"))).hasSize(2);
+      assertThat(remote.getRegions(TableName.valueOf(namespace, "t"))).hasSize(expectedCount);
     }
   }
 

@@ -364,6 +364,9 @@ class TenantIsolationIT {
     RandomTable.loadFiles(source, name, List.of(NAME));
 
     requireExactCopies("observed", List.of(name));
+
+    FIXTURE.runJson("backup", "start", "observed", "--full", "--resend", "--wait");
+    requireExactCopies("observed", List.of(name));
   }
 
   @Test

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
@@ -84,7 +85,14 @@ class OperatorIT {
       waitUntil(() -> getState("outage").equals("needs_rebaseline"));
 
       runDev("kill", "source-agent-1");
-      waitUntil(() -> getState("outage").equals("needs_rebaseline"));
+      // The direct read starts an HDFS client, which may time out. Its first answer must be right.
+      AtomicReference<JsonNode> status = new AtomicReference<>();
+      waitUntil(
+          () -> {
+            status.set(FIXTURE.runJson("status", "outage"));
+            return !status.get().get("problems").toString().contains("did not answer in time");
+          });
+      assertThat(status.get().at("/tenants/0/state").asText()).isEqualTo("needs_rebaseline");
       assertThat(listEventTypes("outage")).containsOnlyOnce("cap_breach");
     } finally {
       FIXTURE.getCluster().updateSetting("tenants.outage.log-cap", "1GB");

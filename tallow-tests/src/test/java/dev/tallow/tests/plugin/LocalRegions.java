@@ -3,18 +3,25 @@ package dev.tallow.tests.plugin;
 import com.google.common.io.Closer;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.Coprocessor;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.RegionInfoBuilder;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.RegionCoprocessorHost;
 import org.apache.hadoop.hbase.wal.WALFactory;
 
 /** Real regions on the local file system, without a RegionServer. */
 public final class LocalRegions {
+  public static final String SERVER_NAME = "localhost,1,2";
+
   private LocalRegions() {}
 
   /** Registers the region and its WAL with {@code resources}. */
@@ -23,7 +30,7 @@ public final class LocalRegions {
     Configuration configuration = createConfiguration(directory);
     TableName name = TableName.valueOf("t");
     RegionInfo info = RegionInfoBuilder.newBuilder(name).build();
-    WALFactory wals = new WALFactory(configuration, "test");
+    WALFactory wals = new WALFactory(configuration, SERVER_NAME);
     resources.register(wals::close);
     HRegion region =
         HRegion.createHRegion(
@@ -39,7 +46,26 @@ public final class LocalRegions {
     return region;
   }
 
-  static Configuration createConfiguration(Path directory) {
+  /** Makes {@code observer} the only coprocessor of {@code region}. */
+  public static void loadObserver(HRegion region, RegionObserver observer) throws IOException {
+    var configuration = HBaseConfiguration.create();
+    RegionCoprocessorHost host =
+        new RegionCoprocessorHost(region, null, configuration) {
+          @Override
+          public RegionCoprocessor checkAndGetInstance(Class<?> type) {
+            return new RegionCoprocessor() {
+              @Override
+              public Optional<RegionObserver> getRegionObserver() {
+                return Optional.of(observer);
+              }
+            };
+          }
+        };
+    host.load(RegionCoprocessor.class, Coprocessor.PRIORITY_SYSTEM, configuration);
+    region.setCoprocessorHost(host);
+  }
+
+  public static Configuration createConfiguration(Path directory) {
     Configuration configuration = HBaseConfiguration.create();
     configuration.set("hbase.rootdir", directory.toUri().toString());
     configuration.set(WALFactory.WAL_PROVIDER, "filesystem");

@@ -168,7 +168,7 @@ final class RandomHistory {
     events.keySet().forEach(column -> addDelete(column, Type.TRUNCATE, 0));
   }
 
-  /** Changes CONCURRENT columns for some seconds, as part of the last round, and compacts. */
+  /** Changes CONCURRENT columns as part of the last round, and compacts. */
   void writeConcurrently() throws Exception {
     List<Column> columns =
         events.keySet().stream()
@@ -291,10 +291,8 @@ final class RandomHistory {
                 .get(toBytes(column.family()), toBytes(column.qualifier())));
       } else {
         long ttlMillis = choose(List.of(NO_TTL, NO_TTL, NO_TTL, 5 * HOUR_MILLIS, SHORT_TTL_MILLIS));
-        // The first would not expire in time. The second leaves a conflict in a changing column.
-        boolean omitsTtl =
-            timestamp > startTime + HOUR_MILLIS
-                || (isAfterRange && profile == Profile.CONCURRENT && ttlMillis == SHORT_TTL_MILLIS);
+        // Such a put would not expire in time.
+        boolean omitsTtl = timestamp > startTime + HOUR_MILLIS;
         mutations.add(createPut(column, timestamp, omitsTtl ? NO_TTL : ttlMillis));
       }
     }

@@ -41,12 +41,14 @@ record RevertClient(ApiClient api, TableName table) {
     return api.post("/v1/reverts", request, TIMEOUT, RevertView.class).id();
   }
 
+  RevertView getJob(String id) throws IOException, InterruptedException {
+    return api.get("/v1/reverts/" + id, RevertView.class);
+  }
+
   RevertView waitUntilEnded(String id) {
     return await()
         .atMost(TIMEOUT)
-        .until(
-            () -> api.get("/v1/reverts/" + id, RevertView.class),
-            job -> job.state() != RevertJob.State.RUNNING);
+        .until(() -> getJob(id), job -> job.state() != RevertJob.State.RUNNING);
   }
 
   RevertView requireCompletion(String id) {

@@ -1,5 +1,8 @@
 package dev.tallow.tests.recovery;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.remote.revert.RevertJob;
 import dev.tallow.rpc.api.RevertView;
 import dev.tallow.tests.Compactions;
 import dev.tallow.tests.recovery.ColumnModel.Event;
@@ -101,8 +104,13 @@ final class RevertModelCheck {
   private void checkRevert(String step, Range range, boolean hasWriter) throws Exception {
     Map<Column, List<Version>> before = history.readVersions();
     Map<Profile, String> ids = new EnumMap<>(Profile.class);
+    if (hasWriter) {
+      ids.put(Profile.CONCURRENT, startOverlappedJob(range));
+    }
     for (Profile profile : Profile.values()) {
-      ids.put(profile, client.startJob(range.from(), range.to(), profile + "-", false));
+      if (!ids.containsKey(profile)) {
+        ids.put(profile, startJob(range, profile));
+      }
     }
     if (hasWriter) {
       history.writeConcurrently();
@@ -147,6 +155,22 @@ final class RevertModelCheck {
       }
     }
     dryRunIds.forEach((column, id) -> checkConflictIsReported(step, column, range, id));
+  }
+
+  private String startJob(Range range, Profile profile) throws Exception {
+    return client.startJob(range.from(), range.to(), profile + "-", false);
+  }
+
+  /** The writer runs while the job starts, and again between the job's read and its write. */
+  private String startOverlappedJob(Range range) throws Exception {
+    try (var barrier = new RevertWriteBarrier(connection, client.table())) {
+      String id = startJob(range, Profile.CONCURRENT);
+      history.writeConcurrently();
+      barrier.waitUntilBlocked();
+      history.writeConcurrently();
+      assertThat(client.getJob(id).state()).isEqualTo(RevertJob.State.RUNNING);
+      return id;
+    }
   }
 
   /** A job has only a count, which other columns could make up; a dry run of a row names each. */

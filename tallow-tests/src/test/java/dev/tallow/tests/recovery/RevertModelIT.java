@@ -8,13 +8,18 @@ import static org.apache.hadoop.hbase.util.Bytes.toBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.plugin.PluginSettings;
+import dev.tallow.remote.revert.RevertJob;
 import dev.tallow.rpc.api.RevertView;
 import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.restore.InterferingObserver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -24,17 +29,33 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares reverts with the table's history without the range's writes. */
 class RevertModelIT {
+  private static final String OBSERVERS_KEY = "hbase.coprocessor.region.classes";
+
   @RegisterExtension
   static final ClusterFixture FIXTURE =
       new ClusterFixture(
-          new ClusterSpec().withRegionServers(1).withSetting("log.seal-interval", "1s"));
+          new ClusterSpec()
+              .withRegionServers(1)
+              .withSetting("log.seal-interval", "1s")
+              .withHBaseJar(InterferingObserver.locateClasses())
+              .withSiteProperty(
+                  Site.SOURCE,
+                  OBSERVERS_KEY,
+                  InterferingObserver.class.getName()
+                      + ","
+                      + PluginSettings.getSourceProperties("").get(OBSERVERS_KEY)));
 
   private static final long FIRST_SEED = Long.getLong("revert.seed", 1);
   private static final int SEED_COUNT = Integer.getInteger("revert.seeds", 4);
@@ -106,6 +127,69 @@ class RevertModelIT {
 
       assertThat(readValues(table).values()).containsExactly(List.of("loaded"));
     }
+  }
+
+  /** A raw scan also shows cells that the job would delete again, unless its server failed. */
+  @ParameterizedTest
+  @ValueSource(strings = {"truncation", "restore", "recreation"})
+  void writeInFlightDoesNotFollowATruncationOrSnapshotRestore(String operation) throws Exception {
+    try (Admin admin = connection.getAdmin();
+        Table table = reverts.createTable("emptied_" + operation, newFamily("d"))) {
+      TableName name = table.getName();
+      admin.snapshot(name.getQualifierAsString(), name);
+
+      RevertView job =
+          revertDeleteAround(
+              table,
+              () -> {
+                admin.disableTable(name);
+                if (operation.equals("restore")) {
+                  admin.restoreSnapshot(name.getQualifierAsString(), false);
+                  admin.enableTable(name);
+                } else if (operation.equals("recreation")) {
+                  var descriptor = admin.getDescriptor(name);
+                  admin.deleteTable(name);
+                  admin.createTable(descriptor);
+                } else {
+                  admin.truncateTable(name, false);
+                }
+                return null;
+              });
+
+      assertThat(job.state()).isEqualTo(RevertJob.State.FAILED);
+      try (ResultScanner scanner = table.getScanner(new Scan().setRaw(true))) {
+        assertThat(scanner.next()).isNull();
+      }
+    }
+  }
+
+  @Test
+  void jobContinuesAfterItsRegionHasReopened() throws Exception {
+    try (Admin admin = connection.getAdmin();
+        Table table = reverts.createTable("reopened", newFamily("d"))) {
+      RevertView job =
+          revertDeleteAround(
+              table,
+              () -> admin.addColumnFamilyAsync(table.getName(), newFamily("e").build()).get());
+
+      assertThat(job.state()).isEqualTo(RevertJob.State.COMPLETE);
+      assertThat(readValues(table).values()).containsExactly(List.of("earlier"));
+    }
+  }
+
+  /** Reverts the delete of a row, and runs {@code action} while the job's write is in flight. */
+  private static RevertView revertDeleteAround(Table table, Callable<?> action) throws Exception {
+    putRows(table, 0, 1, "earlier");
+    long from = markTime();
+    table.delete(new Delete(RevertCases.formatRow(0)));
+    RevertClient client = new RevertClient(FIXTURE.getCluster(), table.getName());
+    String id;
+    try (var barrier = new RevertWriteBarrier(connection, table.getName())) {
+      id = client.startJob(from, markTime(), "", false);
+      barrier.waitUntilBlocked();
+      action.call();
+    }
+    return client.waitUntilEnded(id);
   }
 
   private static RevertView runRevert(Table table, long from, long to) throws Exception {

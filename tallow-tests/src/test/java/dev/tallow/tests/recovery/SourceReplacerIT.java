@@ -1,6 +1,8 @@
 package dev.tallow.tests.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.tallow.common.config.Settings;
@@ -9,6 +11,7 @@ import dev.tallow.common.full.FailbackRemote;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TenantId;
@@ -17,9 +20,12 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.SourceReplacer;
+import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.wal.SourceFences;
+import dev.tallow.plugin.source.ClusterFlags;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -27,8 +33,11 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.quotas.QuotaFilter;
 import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
@@ -50,6 +59,7 @@ class SourceReplacerIT {
               .withRegionServers(1)
               .withSiteProperty(Site.SOURCE, "hbase.quota.enabled", "true"));
 
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final byte[] KEY = Bytes.toBytes("d");
 
   private HBaseSite site;
@@ -69,6 +79,10 @@ class SourceReplacerIT {
 
   /** Runs phase SENDING as an agent does, and returns its replacer. */
   private SourceReplacer buildStaging(TableName name) throws IOException {
+    return buildStaging(site, name);
+  }
+
+  private static SourceReplacer buildStaging(HBaseSite site, TableName name) throws IOException {
     var schema =
         SchemaConverter.fromHBase(
             TableDescriptorBuilder.newBuilder(name)
@@ -107,6 +121,79 @@ class SourceReplacerIT {
 
     try (Table table = site.getConnection().getTable(name)) {
       assertThat(table.get(new Get(KEY)).value()).isEqualTo(KEY);
+    }
+  }
+
+  @Test
+  void changesAfterTheLastBackupAreRefusedOrKept() throws Exception {
+    String namespace = "bypassed";
+    TableName name = TableName.valueOf(namespace, "t");
+    TableDescriptor descriptor =
+        TableDescriptorBuilder.newBuilder(name)
+            .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY))
+            .build();
+    Put put = new Put(Bytes.toBytes("late")).addColumn(KEY, KEY, KEY);
+    ClusterFlags flags = new ClusterFlags(site.getConfiguration());
+    SourceFences fences = new SourceFences(site.getConfiguration());
+    try (Admin admin = site.getConnection().getAdmin();
+        Table table = site.getConnection().getTable(name)) {
+      admin.createNamespace(NamespaceDescriptor.create(namespace).build());
+      admin.createTable(descriptor);
+      flags.setFence(namespace + "@1", true);
+      SourceReplacer replacer = buildStaging(name);
+      await()
+          .atMost(TIMEOUT)
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> table.delete(new Delete(KEY)))
+                      .hasMessageContaining("is fenced"));
+      fences.setReplaceable(namespace, true);
+      assertThat(fences.clearFenceBypass(namespace)).isZero();
+
+      assertThatThrownBy(
+              () ->
+                  admin.createTable(
+                      TableDescriptorBuilder.copy(TableName.valueOf(namespace, "new"), descriptor)))
+          .hasMessageContaining("would undo this change");
+      flags.setDisabled(true);
+      try {
+        await().atMost(TIMEOUT).ignoreExceptions().untilAsserted(() -> table.put(put));
+      } finally {
+        flags.setDisabled(false);
+      }
+
+      assertThatThrownBy(() -> replacer.replaceTables(fences))
+          .hasStackTraceContaining("the kill switch let clients");
+      assertThat(table.exists(new Get(put.getRow()))).isTrue();
+      assertThat(fences.clearFenceBypass(namespace)).isOne();
+      replacer.replaceTables(fences);
+      assertThat(table.exists(new Get(put.getRow()))).isFalse();
+    }
+  }
+
+  @Test
+  void supersededAttemptChangesNoTableOrProperty() throws IOException {
+    TenantId branch = new TenantId("superseded", 1);
+    TableName name = TableName.valueOf(branch.name(), "t");
+    Failover staged = new Failover(branch, 1, Failover.Phase.STAGED, 10, null, 0, null, null);
+    SourceFences fences = new SourceFences(site.getConfiguration());
+    try (HBaseSite attemptSite = SourceFences.deriveAttemptSite(site, branch, staged);
+        Admin admin = site.getConnection().getAdmin()) {
+      SourceReplacer replacer = buildStaging(attemptSite, name);
+      replaceTables(replacer, name);
+      fences.endEarlierAttempts(
+          branch, staged.applyTrigger(Failover.Trigger.PROMOTION_REQUESTED, 11));
+      new TableLoader(site).dropTable(name);
+
+      assertThatThrownBy(() -> replacer.replaceTables(fences)).hasStackTraceContaining("has ended");
+      assertThatThrownBy(() -> replaceTables(replacer, name)).hasStackTraceContaining("has ended");
+      admin.modifyNamespace(
+          NamespaceDescriptor.create(branch.name()).addConfiguration("owner", "new").build());
+      assertThatThrownBy(() -> replacer.replaceTables(fences)).hasStackTraceContaining("has ended");
+
+      assertThat(admin.tableExists(name)).isFalse();
+      assertThat(admin.getNamespaceDescriptor(branch.name()).getConfiguration())
+          .containsKey("owner");
     }
   }
 

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Pattern;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
@@ -51,10 +52,11 @@ abstract class BulkLoadCases extends RestoreScenarioBase {
     TENANTS.put("exposed", new ComparedTenant(source, client, "exposed", "t"));
     TENANTS.put("masked", new ComparedTenant(source, client, "masked", "t", "u"));
     TENANTS.put("reused", new ComparedTenant(source, client, "reused", "t"));
-    for (String name : List.of("uncovered", "ordered", "unflushable")) {
+    for (String name : List.of("uncovered", "ordered", "unflushable", "closing")) {
       TENANTS.put(name, new ComparedTenant(source, client, name));
     }
     admin.createTable(describeTable("uncovered", "t").build());
+    admin.createTable(describeTable("closing", "t").build());
     admin.createTable(
         describeTable("ordered", "t")
             .modifyColumnFamily(
@@ -99,6 +101,35 @@ abstract class BulkLoadCases extends RestoreScenarioBase {
     load.get();
     put.get();
     assertThat(scanValues(table)).contains("put late0").doesNotContain("put shared0");
+    tenant.assertCopiesEqualSource();
+    tenant.assertNoRebaseline();
+  }
+
+  @Test
+  void loadIntoAClosingRegionReplacesAnUncoveredVersion() throws Exception {
+    ComparedTenant tenant = TENANTS.get("closing");
+    TableName table = tenant.getTable("t");
+    tenant.putCell("t", "row0", "a", LOAD_TIMESTAMP);
+    admin.flush(table);
+    tenant.putCell("t", "row0", "a", LOAD_TIMESTAMP + 1);
+    byte[] region = admin.getRegions(table).get(0).getRegionName();
+    FutureTask<Void> load =
+        startBlocked(Hook.FIRST_LOAD, table, () -> tenant.loadRows("t", "row", 1, "a"));
+    deleteVersion(table, "row0", LOAD_TIMESTAMP + 1);
+    FutureTask<Void> close = startTask(() -> admin.unassign(region));
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(
+            () ->
+                Pattern.compile("WriteLock.lock.*\\R.*HRegion.doClose")
+                    .matcher(TableChangeIT.dumpServerThreads())
+                    .find());
+    endInterference(Hook.FIRST_LOAD, table);
+    close.get();
+    admin.assign(region);
+    load.get();
+
+    assertThat(scanValues(table)).containsExactly("loaded 0");
     tenant.assertCopiesEqualSource();
     tenant.assertNoRebaseline();
   }

@@ -12,6 +12,8 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.CheckAndMutate;
+import org.apache.hadoop.hbase.client.CheckAndMutateResult;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -40,9 +42,10 @@ import org.apache.hadoop.hbase.util.Pair;
 public final class InterferingObserver
     implements MasterCoprocessor, MasterObserver, RegionCoprocessor, RegionObserver {
   /** The points of interference. */
-  enum Hook {
+  public enum Hook {
     PROCEDURE,
     WRITE,
+    CONDITIONAL_WRITE,
     FLUSH,
     FIRST_LOAD,
     LOAD_FAILURE,
@@ -51,13 +54,13 @@ public final class InterferingObserver
     COMPACTION_FAILURE,
     LOGGED_COMPACTION;
 
-    Path getFile(Configuration configuration, TableName table) throws IOException {
+    public Path getFile(Configuration configuration, TableName table) throws IOException {
       String name = table.getNameAsString().replace(':', '.') + "." + this;
       return new Path(CommonFSUtils.getRootDir(configuration), ".interference/" + name);
     }
 
     /** Returns the file that appears once the hook blocks. */
-    Path getBlockedFile(Configuration configuration, TableName table) throws IOException {
+    public Path getBlockedFile(Configuration configuration, TableName table) throws IOException {
       return getFile(configuration, table).suffix(".blocked");
     }
   }
@@ -87,7 +90,7 @@ public final class InterferingObserver
   }
 
   /** Returns the class path entry that HBase needs to load this class. */
-  static java.nio.file.Path locateClasses() {
+  public static java.nio.file.Path locateClasses() {
     return Paths.get(
         URI.create(
             InterferingObserver.class
@@ -141,6 +144,16 @@ public final class InterferingObserver
     if (Bytes.toString(batch.getOperation(0).getRow()).equals("blocked")) {
       blockHook(context, Hook.WRITE);
     }
+  }
+
+  @Override
+  public CheckAndMutateResult preCheckAndMutate(
+      ObserverContext<RegionCoprocessorEnvironment> context,
+      CheckAndMutate write,
+      CheckAndMutateResult result)
+      throws IOException {
+    blockHook(context, Hook.CONDITIONAL_WRITE);
+    return result;
   }
 
   @Override

@@ -5,33 +5,23 @@ import static dev.tallow.tests.restore.SampleTable.createDescriptor;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
-import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreStatus;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Map;
-import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
-import org.apache.hadoop.hbase.client.Put;
-import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
-import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores whose target is used by others. No server runs, so each test takes the job's steps. */
 class PublishingIT {
@@ -65,6 +55,11 @@ class PublishingIT {
   }
 
   @Test
+  void stagingOfAJobThatTheRepositoryLacksIsDropped(@TempDir Path directory) throws IOException {
+    StagingCases.checkOrphanRemoval(client.getSite(), directory);
+  }
+
+  @Test
   void publishingRecognizesItsCloneAfterASplit() throws IOException {
     new PublishingCase(client.getSite(), admin, "split_clone").checkSplitClone();
   }
@@ -77,26 +72,6 @@ class PublishingIT {
   @Test
   void publishingRefusesATableThatIsCreatedJustBeforeTheClone() throws IOException {
     new PublishingCase(client.getSite(), admin, "raced").checkTableCreatedBeforeTheClone();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "HBase cannot snapshot a table whose name has a non-ASCII digit",
-      withExceptions = IOException.class)
-  void tableWithANonAsciiDigitGetsASnapshot() throws Exception {
-    byte[] key = Bytes.toBytes("f");
-    TableName name = TableName.valueOf("sales２");
-    admin.createTable(
-        TableDescriptorBuilder.newBuilder(name)
-            .setColumnFamily(ColumnFamilyDescriptorBuilder.of(key))
-            .build());
-    try (Table table = admin.getConnection().getTable(name)) {
-      table.put(new Put(key).addColumn(key, key, key));
-    }
-    var snapshots = new HBaseSnapshotSource(client.getSite(), () -> new Settings(Map.of()));
-
-    assertThat(snapshots.takeSnapshot("default", "sales２", snapshots.newSnapshotName()))
-        .isPresent();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tallow.tests.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
@@ -14,11 +15,13 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.HeapBudget;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.restore.RestoreContext;
+import dev.tallow.remote.restore.RestoreJob;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreRunner;
 import dev.tallow.remote.restore.RestoreScheduler;
@@ -28,7 +31,6 @@ import dev.tallow.remote.restore.RestoreStore;
 import dev.tallow.remote.restore.RestoreTarget;
 import dev.tallow.remote.restore.Restores;
 import dev.tallow.remote.restore.TenantRestoreLimit;
-import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.tests.harness.FixedOwnership;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -40,9 +42,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -139,6 +143,39 @@ class RestoreFaultTest {
   }
 
   @Test
+  void onlyARangeWithHugeCellsWaitsForTheServersHeapBudget() throws Exception {
+    RestoreRunner runner = new RestoreRunner(context, Runnable::run);
+    String smallId = submitRestore(RestoreRequest.Site.REMOTE);
+    chain.appendCells("t", List.of(ChainBuilder.createPut("r", "f", "q", 2, new byte[5_000_000])));
+    String largeId = submitRestore(RestoreRequest.Site.REMOTE);
+    runner.advanceJob(smallId);
+    runner.advanceJob(largeId);
+    FutureTask<?> largeLoad =
+        new FutureTask<>(
+            () -> {
+              runner.loadRange(new RestoreRunner.Step(largeId, RestoreJob.Phase.LOADING, 0));
+              return null;
+            });
+    Thread thread = new Thread(largeLoad);
+
+    try (var unused = HeapBudget.RANGES.reserveBytes(Long.MAX_VALUE)) {
+      thread.start();
+      await().forever().until(() -> largeLoad.isDone() || isWaitingForHeap(thread));
+      runner.loadRange(new RestoreRunner.Step(smallId, RestoreJob.Phase.LOADING, 0));
+      assertThat(restores.getJob(smallId).rowCount()).isOne();
+      assertThat(restores.getJob(largeId).rowCount()).isZero();
+    }
+
+    largeLoad.get();
+    assertThat(restores.getJob(largeId).rowCount()).isOne();
+  }
+
+  private static boolean isWaitingForHeap(Thread thread) {
+    return Stream.of(thread.getStackTrace())
+        .anyMatch(frame -> frame.getClassName().equals(HeapBudget.class.getName()));
+  }
+
+  @Test
   void submissionSucceedsIfTheResponseToItsActivationIsLost() throws IOException {
     AtomicBoolean hasFailed = new AtomicBoolean();
     failsAfterWrite = name -> name.contains("restores/active/") && !hasFailed.getAndSet(true);
@@ -197,6 +234,19 @@ class RestoreFaultTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a job that started in the repository stores its progress only there",
+      withExceptions = AssertionError.class)
+  void runningRestoreCompletesWithAFullRepository() throws IOException {
+    String id = submitRestore(RestoreRequest.Site.REMOTE);
+    failsBeforeWrite = name -> true;
+
+    assertThatCode(() -> runJobs(context)).doesNotThrowAnyException();
+
+    assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.COMPLETE);
+  }
+
+  @Test
   void restoreOfAFullRepositoryPinsItsBackupOnceThereIsSpace() throws IOException {
     failsBeforeWrite = name -> true;
     String id = submitRestore(RestoreRequest.Site.REMOTE);
@@ -209,17 +259,6 @@ class RestoreFaultTest {
     assertThat(chain.getCatalog().refresh().garbage().pins()).containsOnlyKeys(id);
     runJobs(context);
     assertThat(chain.getCatalog().refresh().garbage().pins()).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "a promotion is committed to the catalog",
-      withExceptions = AssertionError.class)
-  void fullRepositoryAcceptsAPromotion() {
-    failsBeforeWrite = name -> true;
-
-    assertThatCode(() -> StandbyControl.requestPromotion(chain.getCatalog()))
-        .doesNotThrowAnyException();
   }
 
   @Test

@@ -276,7 +276,11 @@ class SourceScenarioIT extends RestoreScenarioBase {
         .extracting(UserPermission::getUser)
         .contains("bob")
         .doesNotContain("ann");
-
+    admin.disableTable(table);
+    admin.truncateTable(table, true);
+    tenant.putCell("t", "truncated", "a", 1);
+    tenant.recordSyncedCut();
+    assertThat(listGrants("secured")).contains(kept);
     TableDescriptor descriptor = admin.getDescriptor(table);
     admin.disableTable(table);
     admin.deleteTable(table);

@@ -13,19 +13,25 @@ import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
+import dev.tallow.hbase.restore.OrphanedStaging;
 import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.restore.JobDirectory;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreSpec;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.MetaTableAccessor;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -57,6 +63,49 @@ final class StagingCases {
         true,
         List.of(new RestoreSpec.Table("t", "t")),
         List.of());
+  }
+
+  /** Three jobs have a staging namespace, and the repository has only one of them. */
+  static void checkOrphanRemoval(HBaseSite remote, Path repositoryDirectory) throws IOException {
+    long maxSubmitTime = 1_000;
+    RestoreSpec orphaned = createSpec(JobDirectory.createId(maxSubmitTime - 1));
+    RestoreSpec active = createSpec(JobDirectory.createId(maxSubmitTime));
+    RestoreSpec recent = createSpec(JobDirectory.createId(maxSubmitTime + 1));
+    JobDirectory<RestoreSpec> jobs =
+        new JobDirectory<>(
+            Storages.open(new FileObjectStore(repositoryDirectory)), "restores", RestoreSpec.class);
+    jobs.activateJob(active.id(), active);
+    HBaseRestoreTarget target =
+        new HBaseRestoreTarget(remote, MoreExecutors.newDirectExecutorService());
+    List<Definition> tables = List.of(new Definition(createSchema(), true));
+    target.prepare(orphaned, tables, List.of(List.of()));
+    target.seal(orphaned, tables);
+    try (Admin admin = remote.getConnection().getAdmin()) {
+      List<String> keptNamespaces =
+          List.of(
+              SelectionSettings.STAGING_PREFIX + active.id(),
+              SelectionSettings.STAGING_PREFIX + recent.id());
+      for (String namespace : keptNamespaces) {
+        admin.createNamespace(NamespaceDescriptor.create(namespace).build());
+      }
+
+      OrphanedStaging.dropNamespaces(remote, jobs, maxSubmitTime);
+
+      assertThat(admin.listNamespaces())
+          .containsAll(keptNamespaces)
+          .noneMatch(namespace -> namespace.contains(orphaned.id()));
+      assertThat(admin.listSnapshots())
+          .noneMatch(snapshot -> snapshot.getName().contains(orphaned.id()));
+    }
+    target.deleteStaging(active);
+    target.deleteStaging(recent);
+  }
+
+  private static TableSchema createSchema() {
+    return SchemaConverter.fromHBase(
+        TableDescriptorBuilder.newBuilder(TableName.valueOf("t"))
+            .setColumnFamily(RandomHistory.createFamily("f", 1).build())
+            .build());
   }
 
   /** A second server has loaded only the earlier layer of a key range when the table is sealed. */
@@ -100,11 +149,7 @@ final class StagingCases {
   static void checkRecovery(HBaseSite remote, boolean onUnknownServer) throws IOException {
     String id = "offline" + onUnknownServer;
     RestoreSpec spec = createSpec(id);
-    TableSchema schema =
-        SchemaConverter.fromHBase(
-            TableDescriptorBuilder.newBuilder(TableName.valueOf("t"))
-                .setColumnFamily(RandomHistory.createFamily("f", 1).build())
-                .build());
+    TableSchema schema = createSchema();
     try (HBaseSite site = remote.deriveSite(Map.of(HConstants.HBASE_CLIENT_PAUSE, "1"), Map.of());
         Admin admin = remote.getConnection().getAdmin()) {
       HBaseRestoreTarget target =

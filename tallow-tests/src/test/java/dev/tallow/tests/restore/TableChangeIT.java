@@ -490,7 +490,7 @@ class TableChangeIT extends PurgeCases {
     load.get();
   }
 
-  private static String dumpServerThreads() throws Exception {
+  static String dumpServerThreads() throws Exception {
     long pid = cluster.findProcess(SERVER).orElseThrow().pid();
     return ExternalProgram.runCommand(
         directory,

@@ -19,7 +19,8 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * P1: a restore job publishes exactly its cut, and completes unless its repository was replaced.
+ * P1: a restore job publishes exactly its cut, and completes unless its repository was replaced
+ * after its start.
  */
 final class ExactRestoreJobs extends Invariant {
   private final Map<String, NavigableSet<Cell>> stagedCellsByJob = new HashMap<>();
@@ -44,7 +45,8 @@ final class ExactRestoreJobs extends Invariant {
         require(
             job.state() == RestoreStatus.State.COMPLETE
                 || (job.state() == RestoreStatus.State.FAILED
-                    && simulation.repositorySwap.isDone()),
+                    && simulation.repositorySwap.isDoneSince(
+                        job.started() - scheduler.scenario.skewMillis())),
             "%s has not completed",
             job);
       }

@@ -83,7 +83,13 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
                     copy.promoted,
                     copy.listTables(),
                     copy.mark,
-                    copy.target));
+                    copy.target,
+                    0));
+  }
+
+  @Override
+  public void unfreezeCopy(TenantId tenant, long epoch) {
+    throw new UnsupportedOperationException("the simulation freezes no copy");
   }
 
   /** A simulated fence has no cache. */
@@ -369,7 +375,7 @@ record SimulatedStandby(Map<String, Copy> copies, Scheduler scheduler, Simulated
     }
 
     @Override
-    public void promote(NamespaceSettings settings) throws IOException {
+    public void promote(NamespaceSettings settings, long maxStaleTimestamp) throws IOException {
       apply(() -> copy.promoted = true);
     }
 

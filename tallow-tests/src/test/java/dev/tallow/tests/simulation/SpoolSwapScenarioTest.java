@@ -62,6 +62,76 @@ class SpoolSwapScenarioTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void pauseOutlastsADropOrAnExclusion(boolean dropsNamespace) {
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          simulation.onceExcluded.add(TENANT);
+          scheduler.schedule(15_000, () -> setMode(simulation, Mode.PAUSED));
+          if (dropsNamespace) {
+            scheduler.schedule(20_000, () -> simulation.cluster.dropNamespace(TENANT));
+          } else {
+            scheduler.schedule(20_000, () -> simulation.setExcluded(TENANT));
+            scheduler.schedule(25_000, () -> simulation.setExcluded());
+          }
+          scheduler.schedule(
+              50_000,
+              () -> {
+                assertMode(simulation, Mode.PAUSED);
+                assertThat(openQueue(simulation).refresh().queue()).isNotEmpty();
+                setMode(simulation, Mode.ACTIVE);
+              });
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the queue has one mode, which the exclusion replaces",
+      withExceptions = AssertionError.class)
+  void pauseOutlastsADropDuringAnExclusion() throws IOException {
+    AtomicReference<TenantSpool> queue = new AtomicReference<>();
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          queue.set(openQueue(simulation));
+          simulation.onceExcluded.add(TENANT);
+          simulation.scheduler.schedule(15_000, () -> setMode(simulation, Mode.PAUSED));
+          simulation.scheduler.schedule(20_000, () -> simulation.setExcluded(TENANT));
+          simulation.scheduler.schedule(25_000, () -> simulation.cluster.dropNamespace(TENANT));
+        });
+
+    assertThat(queue.get().refresh().mode()).isEqualTo(Mode.PAUSED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "tenants of one name share a queue, whose mode a registration resets",
+      withExceptions = AssertionError.class)
+  void pauseOutlastsANewNamespaceWithTheSameName() throws IOException {
+    AtomicReference<Simulation> finished = new AtomicReference<>();
+    AtomicReference<TenantId> pausedTenant = new AtomicReference<>();
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          finished.set(simulation);
+          simulation.onceExcluded.add(TENANT);
+          simulation.scheduler.schedule(
+              15_000,
+              () -> {
+                setMode(simulation, Mode.PAUSED);
+                pausedTenant.set(simulation.repository.findTenant(TENANT).orElseThrow());
+              });
+          simulation.scheduler.schedule(20_000, () -> simulation.cluster.recreateNamespace(TENANT));
+        });
+
+    assertThat(finished.get().peekCatalog(pausedTenant.get()).dropped())
+        .as("the paused tenant's drop is sent")
+        .isFalse();
+  }
+
   @Test
   void recreatedNamespaceRecoversAlthoughTheMasterDoesNotRepeatItsDrop() {
     Map<String, Long> counts =
@@ -157,9 +227,6 @@ class SpoolSwapScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the source ships nothing for an id that has ended",
-      withExceptions = AssertionError.class)
   void dropThatAnOlderRepositoryLacksEndsTheTenant() throws IOException {
     AtomicReference<Simulation> finished = new AtomicReference<>();
     Simulation.run(

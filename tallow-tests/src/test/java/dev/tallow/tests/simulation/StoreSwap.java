@@ -17,7 +17,7 @@ final class StoreSwap {
   private final MemoryObjectStore copy = new MemoryObjectStore();
   private final MemoryObjectStore replaced = new MemoryObjectStore();
   private long copyTime;
-  private boolean done;
+  private long swapTime;
 
   StoreSwap(Scheduler scheduler, String name, MemoryObjectStore store) {
     this.scheduler = scheduler;
@@ -31,7 +31,12 @@ final class StoreSwap {
   }
 
   boolean isDone() {
-    return done;
+    return swapTime > 0;
+  }
+
+  /** Whether the swap is done, and did not precede {@code time}. */
+  boolean isDoneSince(long time) {
+    return swapTime >= time;
   }
 
   /**
@@ -82,8 +87,8 @@ final class StoreSwap {
 
   /** Puts the copy back unless that is done. Without a copy, the store becomes empty. */
   void swapStore(LongConsumer listener) {
-    if (!done) {
-      done = true;
+    if (!isDone()) {
+      swapTime = scheduler.getTime();
       replaced.copyFrom(store);
       store.copyFrom(copy);
       scheduler.count((copyTime > 0 ? "old " : "empty ") + name);

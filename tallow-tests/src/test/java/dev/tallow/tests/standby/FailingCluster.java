@@ -39,6 +39,11 @@ final class FailingCluster implements StandbyCluster {
   }
 
   @Override
+  public void unfreezeCopy(TenantId tenant, long epoch) throws IOException {
+    delegate.unfreezeCopy(tenant, epoch);
+  }
+
+  @Override
   public void publishFence(String namespace) throws IOException {
     delegate.publishFence(namespace);
   }

@@ -9,17 +9,37 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.full.SnapshotReader;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.full.CutSource;
 import dev.tallow.remote.standby.StandbyControl;
+import dev.tallow.tests.plugin.LocalFiles;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.tool.BulkLoadHFiles;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -32,6 +52,8 @@ interface PromotionCases {
   ScriptedTenant createTenant(String name) throws Exception;
 
   Connection getRemoteConnection() throws IOException;
+
+  HBaseSite openSite();
 
   @Test
   default void promotedCopyHasExactlyTheTombstonesOfTheSource() throws Exception {
@@ -116,16 +138,78 @@ interface PromotionCases {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "--keep-copy waits for no compaction",
-      withExceptions = AssertionError.class)
   default void promotionThatKeepsTheCopyShowsAPutBelowAPurgedTombstone() throws Exception {
     ScriptedTenant tenant = createTenant("kept_tombstone");
-    applyPurge(tenant);
-    StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
-    tenant.runApplier();
+    promoteWithStaleTombstones(tenant);
 
     writePuts(tenant, 5, "r1");
+    assertThat(tenant.scanStandby()).containsExactly("r1/d:q/5=v");
+  }
+
+  @Test
+  default void keptCopyRefusesOnlyTheWritesThatAStaleTombstoneWouldMask() throws Exception {
+    ScriptedTenant tenant = createTenant("kept_refusals");
+    tenant.logCell(DELETE_COLUMN, "r2", "d:q", 5);
+    tenant.logCell(DELETE_VERSION, "r3", "d:q", 5);
+    tenant.logCell(DELETE_FAMILY_VERSION, "r4", "d:", 5);
+    tenant.logCell(DELETE_COLUMN, "r5", "d:other", 5);
+    promoteWithStaleTombstones(tenant);
+    try (Admin admin = getRemoteConnection().getAdmin()) {
+      admin.modifyNamespace(NamespaceDescriptor.create("kept_refusals").build());
+      admin.modifyTable(
+          TableDescriptorBuilder.newBuilder(admin.getDescriptor(tenant.getTableName()))
+              .setCompactionEnabled(false)
+              .build());
+    }
+
+    Configuration configuration = new Configuration(getRemoteConnection().getConfiguration());
+    configuration.setInt(HConstants.HBASE_CLIENT_RETRIES_NUMBER, 0);
+    try (Connection connection = ConnectionFactory.createConnection(configuration);
+        Table table = connection.getTable(tenant.getTableName())) {
+      for (String row : List.of("r1", "r2", "r3", "r4")) {
+        assertThatIOException()
+            .isThrownBy(() -> table.put(createPut(row, 5)))
+            .withStackTraceContaining("would mask this write");
+      }
+      table.delete(new Delete(Bytes.toBytes("r6"), 5));
+    }
+    writePuts(tenant, 6, "r2", "r3", "r4");
+    writePuts(tenant, 5, "r5", "r6");
+
+    assertThat(tenant.scanStandby())
+        .containsExactly("r2/d:q/6=v", "r3/d:q/6=v", "r4/d:q/6=v", "r5/d:q/5=v");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only a write removes such a tombstone",
+      withExceptions = AssertionError.class)
+  default void cutOfAKeptCopyHasNoPurgedTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("kept_cut");
+    promoteWithStaleTombstones(tenant);
+
+    var source =
+        new HBaseCutSource(openSite(), () -> new Settings(Map.of()), InstantSource.system());
+    CutSource.Table table = source.takeCut("kept_cut", 0).tables().get(0);
+
+    try (CellCursor cells = new SnapshotReader(table.opener(), table.snapshot(), KeyRange.ALL)) {
+      for (var cell = cells.next(); cell != null; cell = cells.next()) {
+        assertThat(cell.type()).isEqualTo(CellType.PUT);
+      }
+    }
+  }
+
+  @Test
+  default void keptCopyShowsABulkLoadBelowAPurgedTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("kept_load");
+    promoteWithStaleTombstones(tenant);
+    Configuration configuration = getRemoteConnection().getConfiguration();
+    Path directory = new Path("/load/kept_load");
+    Cell cell = createPut("r1", 5).get(Bytes.toBytes("d"), Bytes.toBytes("q")).get(0);
+    LocalFiles.writeFile(configuration, new Path(directory, "d/0"), List.of(cell));
+
+    BulkLoadHFiles.create(configuration).bulkLoad(tenant.getTableName(), directory);
+
     assertThat(tenant.scanStandby()).containsExactly("r1/d:q/5=v");
   }
 
@@ -177,6 +261,12 @@ interface PromotionCases {
     tenant.applyAndCompare();
   }
 
+  private static void promoteWithStaleTombstones(ScriptedTenant tenant) throws Exception {
+    applyPurge(tenant);
+    StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
+    tenant.runApplier();
+  }
+
   /** Returns once the promotion has marked a purged tombstone of row r1. */
   private static void beginPromotion(ScriptedTenant tenant) throws Exception {
     applyPurge(tenant);
@@ -188,10 +278,13 @@ interface PromotionCases {
   private void writePuts(ScriptedTenant tenant, long timestamp, String... rows) throws IOException {
     try (Table table = getRemoteConnection().getTable(tenant.getTableName())) {
       for (String row : rows) {
-        table.put(
-            new Put(Bytes.toBytes(row))
-                .addColumn(Bytes.toBytes("d"), Bytes.toBytes("q"), timestamp, Bytes.toBytes("v")));
+        table.put(createPut(row, timestamp));
       }
     }
+  }
+
+  private static Put createPut(String row, long timestamp) {
+    return new Put(Bytes.toBytes(row))
+        .addColumn(Bytes.toBytes("d"), Bytes.toBytes("q"), timestamp, Bytes.toBytes("v"));
   }
 }

@@ -63,7 +63,8 @@ class StaleTableIT implements PromotionCases {
     resources.close();
   }
 
-  private HBaseSite openSite() {
+  @Override
+  public HBaseSite openSite() {
     Settings settings =
         new Settings(
             Map.of("remote.hbase-config", FIXTURE.getCluster().getDirectory() + "/conf/remote"));
@@ -269,10 +270,11 @@ class StaleTableIT implements PromotionCases {
     var copies = new HBasePromotedCopies(site, resources.register(new HBaseStandby(site)));
 
     copies.unfreezeCopy(tenant.id, 11);
-    assertThatThrownBy(() -> copies.freezeCopy(tenant.id, 10)).hasMessageContaining("superseded");
+    assertThatThrownBy(() -> copies.freezeCopy(tenant.id, 10, tenant.id))
+        .hasMessageContaining("superseded");
     assertThat(copies.findFence("frozen")).contains(new CopyFence(1, 11, true));
 
-    copies.freezeCopy(tenant.id, 12);
+    copies.freezeCopy(tenant.id, 12, tenant.id);
     assertThatThrownBy(() -> copies.unfreezeCopy(tenant.id, 11)).hasMessageContaining("fenced off");
     assertThatThrownBy(() -> copies.markPromoted(new TenantId("frozen", 2), 1))
         .hasMessageContaining("fenced off");

@@ -146,8 +146,8 @@ class StandbyApplierIT extends StandbyRowCases {
       current.writeCells(TABLE, cells);
       assertThatThrownBy(() -> stale.writeCells(TABLE, cells))
           .hasStackTraceContaining("fenced off");
-      assertThatThrownBy(() -> stale.promote(null)).hasStackTraceContaining("fenced off");
-      current.promote(new NamespaceSettings(Map.of("owner", "x"), Cell.EMPTY, Cell.EMPTY));
+      assertThatThrownBy(() -> stale.promote(null, -1)).hasStackTraceContaining("fenced off");
+      current.promote(new NamespaceSettings(Map.of("owner", "x"), Cell.EMPTY, Cell.EMPTY), -1);
       putAsClient(tenant.getTableName());
       assertThat(admin.getNamespaceDescriptor("locked").getConfiguration()).containsKey("owner");
       assertThat(lock.isLocked()).isTrue();

@@ -296,6 +296,17 @@ abstract class StandbyRowCases {
   }
 
   @Test
+  void rowKeyOfTheMaximumLengthIsWrittenAndRepaired() throws Exception {
+    ScriptedTenant tenant = createTenant("longest_row");
+    String row = "r".repeat(Short.MAX_VALUE);
+    tenant.logCell(DELETE_FAMILY, row, "d:", 100);
+    tenant.applyAndCompare();
+    tenant.logPurge();
+    tenant.logCell(PUT, row, "d:a", 50);
+    tenant.applyAndCompare();
+  }
+
+  @Test
   void h6ReplayAfterInterruptedRepairKeepsMaskedPutHidden() throws Exception {
     ScriptedTenant tenant = createTenant("interrupted");
     tenant.logCell(DELETE_FAMILY, "r1", "d:", 100);

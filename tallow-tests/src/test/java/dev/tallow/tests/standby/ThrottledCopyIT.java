@@ -21,10 +21,13 @@ import dev.tallow.remote.failover.PromotedCopies;
 import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
@@ -35,11 +38,14 @@ import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
+import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
+import org.apache.hadoop.hbase.quotas.SpaceViolationPolicy;
 import org.apache.hadoop.hbase.quotas.ThrottleType;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tallow's requests to the regions of a tenant that has used up its throttle. */
 class ThrottledCopyIT {
@@ -51,6 +57,8 @@ class ThrottledCopyIT {
               .withServers(0)
               .withRegionServers(1)
               .withSiteProperty(Site.SOURCE, "hbase.quota.enabled", "true")
+              .withSiteProperty(Site.REMOTE, "hbase.master.quotas.snapshot.chore.delay", "1000")
+              .withSiteProperty(Site.REMOTE, "hbase.master.quotas.snapshot.chore.period", "1000")
               .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true"));
 
   private static final TenantId TENANT = new TenantId("throttled", 1);
@@ -102,9 +110,67 @@ class ThrottledCopyIT {
       copies.markPromoted(TENANT, 1);
       var source = new HBaseCutSource(site, () -> SETTINGS, InstantSource.system());
       assertThat(source.takeCut(TENANT.name(), 0).tables()).hasSize(1);
-      copies.freezeCopy(TENANT, 3);
+      copies.freezeCopy(TENANT, 3, new TenantId(TENANT.name(), 7));
 
       assertThat(copies.findFence(TENANT.name()).orElseThrow().promoted()).isFalse();
+      assertThat(standby.inspect(TENANT.name()).orElseThrow().frozenBranch()).isEqualTo(7);
+      assertThat(NamespaceSettingsConverter.read(site.getConnection(), TENANT.name()).properties())
+          .isEmpty();
+      standby.claim(TENANT, 4).close();
+      assertThat(standby.inspect(TENANT.name()).orElseThrow().frozenBranch()).isZero();
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a reopened region loses its read point",
+      withExceptions = IOException.class)
+  void cutSurvivesASchemaChangeBeforeItsSnapshot() throws Exception {
+    TableDescriptorBuilder table =
+        TableDescriptorBuilder.newBuilder(TableName.valueOf("altered:t"))
+            .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY));
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        Admin admin = site.getConnection().getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create("altered").build());
+      admin.createTable(table.build());
+      // The source reads its settings between the cut and each snapshot.
+      Supplier<Settings> alteringSettings =
+          () -> {
+            try {
+              admin.modifyTable(table.setValue("revision", UUID.randomUUID().toString()).build());
+            } catch (IOException e) {
+              throw new UncheckedIOException(e);
+            }
+            return SETTINGS;
+          };
+
+      var source = new HBaseCutSource(site, alteringSettings, InstantSource.system());
+
+      assertThat(source.takeCut("altered", 0).tables()).hasSize(1);
+    }
+  }
+
+  @Test
+  void snapshotOfAPromotedCopyCountsAgainstNoSpaceQuota() throws Exception {
+    TableName table = TableName.valueOf("limited");
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      admin.createTable(
+          TableDescriptorBuilder.newBuilder(table)
+              .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY))
+              .build());
+      admin.setQuota(
+          QuotaSettingsFactory.limitTableSpace(table, 1L << 30, SpaceViolationPolicy.NO_WRITES));
+
+      admin.snapshot("tallow-promoted-0123456789abcdef", table);
+      admin.snapshot("own", table);
+
+      assertThat(
+              await()
+                  .atMost(Duration.ofMinutes(2))
+                  .until(
+                      () -> QuotaTableUtil.getTableSnapshots(admin.getConnection()).get(table),
+                      names -> names.contains("own")))
+          .containsExactly("own");
     }
   }
 
@@ -126,7 +192,7 @@ class ThrottledCopyIT {
       replica.applySettings(expected);
       assertThat(NamespaceSettingsConverter.read(connection, namespace).quotas()).isEmpty();
 
-      replica.promote(null);
+      replica.promote(null, -1);
 
       NamespaceSettings promoted = NamespaceSettingsConverter.read(connection, namespace);
       assertThat(promoted.quotas()).isNotEmpty().isEqualTo(quotas);

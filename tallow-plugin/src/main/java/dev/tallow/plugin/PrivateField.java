@@ -1,0 +1,38 @@
+package dev.tallow.plugin;
+
+import java.lang.reflect.Field;
+
+/**
+ * The state of HBase for which it has no coprocessor API. {@link PluginLinkage} resolves each
+ * constant that a coprocessor refers to.
+ */
+public enum PrivateField {
+  FILE_SEQUENCE_ID("regionserver.HStoreFile", "sequenceid"),
+  FLUSH_SEQUENCE_ID("regionserver.HRegion$FlushResultImpl", "flushSequenceId"),
+  MATCHER_OLDEST_TIMESTAMP("regionserver.querymatcher.ScanQueryMatcher", "oldestUnexpiredTS"),
+  MATCHER_TIME("regionserver.querymatcher.ScanQueryMatcher", "now"),
+  REGION_WRITE_STATE("regionserver.HRegion", "writestate"),
+  SCANNER_HEAP("regionserver.StoreScanner", "heap"),
+  SCANNER_MATCHER("regionserver.StoreScanner", "matcher"),
+  SNAPSHOT_STATUS("master.procedure.SnapshotProcedure", "status"),
+  STORE_COMPACTING_FILES("regionserver.HStore", "filesCompacting"),
+  STORE_CONFIGURATION("regionserver.HStore", "conf"),
+  TRUNCATION_PRESERVES_SPLITS("master.procedure.TruncateTableProcedure", "preserveSplits"),
+  WRITES_ENABLED("regionserver.HRegion$WriteState", "writesEnabled");
+
+  private final String className;
+  private final String fieldName;
+
+  PrivateField(String relativeClassName, String fieldName) {
+    this.className = "org.apache.hadoop.hbase." + relativeClassName;
+    this.fieldName = fieldName;
+  }
+
+  public Field getField() throws ReflectiveOperationException {
+    Field field =
+        Class.forName(className, false, PrivateField.class.getClassLoader())
+            .getDeclaredField(fieldName);
+    field.setAccessible(true);
+    return field;
+  }
+}

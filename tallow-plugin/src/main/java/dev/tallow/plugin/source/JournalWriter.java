@@ -1,0 +1,66 @@
+package dev.tallow.plugin.source;
+
+import java.io.IOException;
+import java.util.Set;
+import java.util.TreeSet;
+import org.slf4j.LoggerFactory;
+
+/** Writes the master's records, and keeps its {@link BacklogFlags} set while one is overdue. */
+final class JournalWriter {
+  private final RecordWriter writer;
+  private final MasterFence fence;
+  private final BacklogFlags flags;
+  private final String process;
+  private long overdueCount;
+
+  interface LossRecorder {
+    void recordLoss(String cause) throws IOException;
+  }
+
+  JournalWriter(RecordWriter writer, MasterFence fence, BacklogFlags flags, String process) {
+    this.writer = writer;
+    this.fence = fence;
+    this.flags = flags;
+    this.process = process;
+  }
+
+  /** As {@link RecordWriter#write}. */
+  boolean write(RecordWriter.Write write) {
+    boolean durable = writer.write(write);
+    if (!durable && !fence.isFenced() && !writer.isDisabled()) {
+      long count = setFlag();
+      writer.write(control -> clearFlag(count));
+    }
+    return durable;
+  }
+
+  /** Records a loss for each former master with either kind of flag, and clears its flags. */
+  void reportBackloggedPredecessors(ClusterFlags hdfsFlags, LossRecorder recorder)
+      throws IOException {
+    Set<String> backlogged = new TreeSet<>(hdfsFlags.listBacklogged());
+    backlogged.addAll(flags.listProcesses());
+    for (String previous : backlogged) {
+      if (previous.startsWith(MasterJournal.PROCESS_PREFIX) && !previous.equals(process)) {
+        recorder.recordLoss(previous + " stopped with operations missing from the journal");
+        hdfsFlags.clearBacklogged(previous);
+        flags.setFlag(previous, false);
+      }
+    }
+  }
+
+  private synchronized long setFlag() {
+    try {
+      flags.setFlag(process, true);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(JournalWriter.class)
+          .error("Tallow cannot flag the backlog of {}", process, e);
+    }
+    return ++overdueCount;
+  }
+
+  private synchronized void clearFlag(long expectedCount) throws IOException {
+    if (overdueCount == expectedCount) {
+      flags.setFlag(process, false);
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package dev.tallow.plugin.source;
+
+import java.util.Arrays;
+import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.HRegionLocation;
+import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/**
+ * Binds a revert's write to one opening of one region. HBase's client would otherwise deliver it to
+ * any table of that name, also after a truncation, a drop or a snapshot restore.
+ */
+public final class RegionFence {
+  /** The region's open sequence id, and its encoded name. */
+  private static final String ATTRIBUTE = "tallow.region";
+
+  private RegionFence() {}
+
+  public static void bindMutation(Mutation mutation, HRegionLocation location) {
+    mutation.setAttribute(
+        ATTRIBUTE,
+        Bytes.add(
+            Bytes.toBytes(location.getSeqNum()), location.getRegion().getEncodedNameAsBytes()));
+  }
+
+  /** A revert's write is atomic, so it has a batch of its own. */
+  static void checkBatch(MiniBatchOperationInProgress<Mutation> batch, HRegion region)
+      throws DoNotRetryIOException {
+    byte[] expected = batch.size() == 0 ? null : batch.getOperation(0).getAttribute(ATTRIBUTE);
+    if (expected != null && !matchesRegion(expected, region)) {
+      throw new DoNotRetryIOException(
+          "region %s has opened since the revert located it"
+              .formatted(region.getRegionInfo().getEncodedName()));
+    }
+  }
+
+  /** The master never lowers a region's recorded id, so that can exceed the actual one. */
+  private static boolean matchesRegion(byte[] expected, HRegion region) {
+    byte[] name = region.getRegionInfo().getEncodedNameAsBytes();
+    return expected.length > Long.BYTES
+        && Bytes.toLong(expected) >= region.getOpenSeqNum()
+        && Arrays.equals(expected, Long.BYTES, expected.length, name, 0, name.length);
+  }
+}

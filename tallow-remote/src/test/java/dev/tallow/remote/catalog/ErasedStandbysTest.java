@@ -1,0 +1,53 @@
+package dev.tallow.remote.catalog;
+
+import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.reflect.Reflection;
+import dev.tallow.remote.standby.ErasedStandbys;
+import dev.tallow.remote.standby.StandbyCluster;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ErasedStandbysTest {
+  private final Set<String> tables = new HashSet<>();
+  private final List<Object> erasedStandbys = new ArrayList<>();
+  private final StandbyCluster cluster =
+      Reflection.newProxy(
+          StandbyCluster.class,
+          (proxy, method, arguments) ->
+              method.getName().equals("eraseStandby")
+                  ? erasedStandbys.add(arguments[0])
+                  : Optional.of(
+                      new StandbyCluster.Holder(
+                          TENANT.incarnation(),
+                          2,
+                          false,
+                          tables,
+                          0,
+                          StandbyCluster.Target.NONE,
+                          0)));
+
+  @Test
+  void emptyNamespaceThatAppearsAfterTheErasureIsDropped(@TempDir Path directory) throws Exception {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    ErasedStandbys.dropEmptyNamespaces(fixture.repository, cluster);
+    assertThat(erasedStandbys).isEmpty();
+
+    new Eraser(fixture.repository, fixture.storage, tenant -> {}, tenant -> {}).eraseTenant(TENANT);
+    tables.add(RepositoryFixture.TABLE);
+    ErasedStandbys.dropEmptyNamespaces(fixture.repository, cluster);
+    assertThat(erasedStandbys).isEmpty();
+
+    tables.clear();
+    ErasedStandbys.dropEmptyNamespaces(fixture.repository, cluster);
+    assertThat(erasedStandbys).containsExactly(TENANT);
+  }
+}

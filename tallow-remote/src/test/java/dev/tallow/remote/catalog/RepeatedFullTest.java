@@ -1,0 +1,101 @@
+package dev.tallow.remote.catalog;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A full has completed, and is still running in an older copy of the repository. */
+class RepeatedFullTest {
+  private final MarkerSet markers = new MarkerSet(new HashSet<>());
+  private RepositoryFixture original;
+  private RepositoryFixture copy;
+  private String backupId;
+  private long logFrom;
+  private long cut;
+
+  @BeforeEach
+  void copyAndCompleteFull(@TempDir Path directory, @TempDir Path copyParent) throws IOException {
+    original = new RepositoryFixture(directory);
+    backupId = original.catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    logFrom = original.appendRow();
+    cut = original.appendRow();
+    Path copyDirectory = copyParent.resolve("copy");
+    try (Stream<Path> paths = Files.walk(directory)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, copyDirectory.resolve(directory.relativize(path)));
+      }
+    }
+    copy = new RepositoryFixture(copyDirectory);
+    copy.time.set(cut + 60_000);
+    original.storeFull(backupId, logFrom, cut);
+  }
+
+  @Test
+  void lostLogFailsTheFull() throws IOException {
+    copy.catalog.appendSegments(List.of(), original.appendRow());
+
+    assertThat(copy.getBackup(backupId).state()).isEqualTo(Backup.State.FAILED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void markerFailsTheFullOfATenantThatLostNoLog(boolean hasLaterFull) throws IOException {
+    original.repository.getFullRecords().synchronizeMarkers(markers);
+    if (hasLaterFull) {
+      original.completeFull();
+    }
+    synchronizeMarkers();
+
+    assertThatThrownBy(() -> copy.storeFull(backupId, logFrom, copy.appendRow()))
+        .hasMessageContaining("an older copy");
+
+    assertThat(markers.listNames()).hasSize(1);
+    assertThat(copy.getBackup(backupId).state()).isEqualTo(Backup.State.FAILED);
+    assertThat(copy.completeFull().state()).isEqualTo(Backup.State.COMPLETE);
+  }
+
+  @Test
+  void cutIsRecordedIfTheCommitReturnsTheStateOfTheCopy() throws IOException {
+    copy.repository
+        .getFullRecords()
+        .recordFull(copy.catalog.getTenant(), copy.getBackup(backupId), cut);
+
+    assertThatThrownBy(() -> copy.storeFull(backupId, logFrom, copy.appendRow()))
+        .hasMessageContaining("an older copy");
+  }
+
+  @Test
+  void fullCompletesAgainWithItsFirstCut() throws IOException {
+    synchronizeMarkers();
+
+    copy.storeFull(backupId, logFrom, cut);
+
+    assertThat(copy.getBackup(backupId).state()).isEqualTo(Backup.State.COMPLETE);
+  }
+
+  @Test
+  void markerFromAClockThatWasAheadFailsNoNewFull() throws IOException {
+    original.time.addAndGet(3_600_000);
+    original.completeFull();
+    synchronizeMarkers();
+    copy.catalog.abortFull(backupId, Backup.State.CANCELLED, "test");
+
+    assertThat(copy.completeFull().state()).isEqualTo(Backup.State.COMPLETE);
+  }
+
+  private void synchronizeMarkers() throws IOException {
+    original.repository.getFullRecords().synchronizeMarkers(markers);
+    copy.repository.getFullRecords().synchronizeMarkers(markers);
+  }
+}
