@@ -196,6 +196,8 @@ interface PromotionCases {
       for (var cell = cells.next(); cell != null; cell = cells.next()) {
         assertThat(cell.type()).isEqualTo(CellType.PUT);
       }
+    } finally {
+      source.deleteSnapshots("kept_cut");
     }
   }
 
