@@ -175,9 +175,7 @@ final class Campaign {
 
   /** Waits, with no operator action, until every backup and standby has passed the present time. */
   private void waitForRecovery() throws IOException, InterruptedException {
-    long time = System.currentTimeMillis();
-    rig.cli().waitUntilCurrent(rig.tenants(), time, RECOVERY_TIMEOUT);
-    long seconds = (System.currentTimeMillis() - time) / 1000;
+    long seconds = rig.waitForRecovery(rig.tenants(), RECOVERY_TIMEOUT).toSeconds();
     log.recordMaximum("longest recovery in seconds", seconds);
     log.print("every tenant is current after " + seconds + " s");
   }
@@ -192,7 +190,8 @@ final class Campaign {
       verifyTenant(tenant);
     }
     waitForRecovery();
-    statuses.waitUntilHealthy(RECOVERY_TIMEOUT);
+    new TimeLimit(log, RECOVERY_TIMEOUT)
+        .runWait("the wait for status --check", () -> statuses.waitUntilHealthy(RECOVERY_TIMEOUT));
     for (TallowCli.TenantStatus status : rig.cli().getStatus().values()) {
       String tenant = status.name();
       if (rig.tenants().contains(tenant)) {

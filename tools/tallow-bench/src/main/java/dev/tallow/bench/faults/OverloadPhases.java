@@ -41,19 +41,19 @@ record OverloadPhases(Rig rig, EventAudit events, SplittableRandom random) {
     try (TrafficWorkload burst =
         new TrafficWorkload(
             source, new TrafficPlan(tenants, "data", List.of(Shape.BLOB), 1, random.nextLong()))) {
-      rig.cli().waitUntilCurrent(tenants, System.currentTimeMillis(), recoveryTimeout);
+      rig.waitForRecovery(tenants, recoveryTimeout);
       CampaignLog.Fault fault = rig.log().addFault(FaultKind.OUTAGE_OVER_CAP, "", BURST_TENANT);
       rig.cluster().setLinkUp(false);
       for (int step = 0; step < 12; step++) {
         burst.preload(BURST_TENANT, capBytes / 10);
         Thread.sleep(1000);
       }
-      waitForBreach();
+      new TimeLimit(rig.log(), BREACH_REPORT_TIMEOUT)
+          .runWait("the wait for a cap_breach", this::waitForBreach);
       rig.cluster().setLinkUp(true);
       fault.markHealed();
-      long time = System.currentTimeMillis();
-      rig.cli().waitUntilCurrent(tenants, time, recoveryTimeout);
-      time = Objects.requireNonNull(rig.cli().getStatus().get(BURST_TENANT)).restorableTo();
+      rig.waitForRecovery(tenants, recoveryTimeout);
+      long time = Objects.requireNonNull(rig.cli().getStatus().get(BURST_TENANT)).restorableTo();
       for (String namespace : List.of(BURST_TENANT, rig.cli().restoreTime(BURST_TENANT, time))) {
         CheckResult result = burst.check(BURST_TENANT, rig.remote(), namespace, Cut.at(time));
         if (!result.isValid()) {

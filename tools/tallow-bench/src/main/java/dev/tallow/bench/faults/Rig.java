@@ -127,6 +127,15 @@ record Rig(
         .merge(getLoadedTable(tenant).checkCopy(remote, namespace, bounds));
   }
 
+  /** Returns how long the backups and standbys of {@code names} took to pass the present time. */
+  Duration waitForRecovery(List<String> names, Duration timeout)
+      throws IOException, InterruptedException {
+    return new TimeLimit(log, timeout)
+        .runWait(
+            "the recovery of " + names,
+            () -> cli.waitUntilCurrent(names, System.currentTimeMillis(), timeout));
+  }
+
   LoadedTable getLoadedTable(String tenant) {
     return Objects.requireNonNull(loadedTables.get(tenant));
   }
