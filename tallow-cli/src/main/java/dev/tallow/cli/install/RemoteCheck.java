@@ -16,6 +16,7 @@ import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.StandbyMasterObserver;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
+import dev.tallow.plugin.standby.StandbyRegionServerObserver;
 import dev.tallow.remote.catalog.Repository;
 import java.io.IOException;
 import java.net.URI;
@@ -31,6 +32,7 @@ import org.apache.hadoop.hbase.ServerMetrics;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /** Tests the remote site with nothing from the source. It needs no server. */
@@ -68,13 +70,16 @@ public final class RemoteCheck extends SiteCheck {
     runTest("keys", output -> checkKeys(output, site));
   }
 
-  /** Only the source's plugin can override this setting. */
+  /** Only {@link StandbyRegionServerObserver} overrides this setting before every WAL split. */
   static void checkWalSplitMode(Findings output, Configuration configuration) {
-    if (WalSplitMode.splitsToHFiles(configuration)) {
+    if (WalSplitMode.splitsToHFiles(configuration)
+        && !configuration
+            .getTrimmedStringCollection(CoprocessorHost.REGIONSERVER_COPROCESSOR_CONF_KEY)
+            .contains(StandbyRegionServerObserver.class.getName())) {
       output.add(
           Finding.Result.FAILED,
           WalSplitMode.SPLIT_TO_HFILE_KEY
-              + " is true on this host, so a RegionServer's crash can change a standby's cells; set it to false");
+              + " is true on this host, so a RegionServer's crash can change a standby's cells; set it to false, or set the properties printed below");
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tallow.cli.install;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
+import dev.tallow.plugin.standby.StandbyPluginSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,6 +61,18 @@ class SiteCheckTest {
     configuration.setBoolean("hbase.wal.split.to.hfile", true);
     RemoteCheck.checkWalSplitMode((result, message) -> results.add(result), configuration);
     assertThat(results).containsExactly(Finding.Result.FAILED);
+  }
+
+  @Test
+  void remoteSiteWhosePluginOverridesTheWalSplitModePasses() {
+    Configuration configuration = new Configuration(false);
+    configuration.setBoolean("hbase.wal.split.to.hfile", true);
+    StandbyPluginSettings.getProperties().forEach(configuration::set);
+    List<Finding.Result> results = new ArrayList<>();
+
+    RemoteCheck.checkWalSplitMode((result, message) -> results.add(result), configuration);
+
+    assertThat(results).isEmpty();
   }
 
   @Test

@@ -9,6 +9,7 @@ public final class StandbyPluginSettings {
   public static Map<String, String> getProperties() {
     return Map.of(
         "hbase.coprocessor.master.classes", StandbyMasterObserver.class.getName(),
+        "hbase.coprocessor.regionserver.classes", StandbyRegionServerObserver.class.getName(),
         "hbase.coprocessor.region.classes", StandbyRegionObserver.class.getName());
   }
 }

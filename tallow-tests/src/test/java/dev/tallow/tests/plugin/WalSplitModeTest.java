@@ -18,13 +18,13 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.coprocessor.HasRegionServerServices;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.RegionServerCoprocessorHost;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.wal.WALFactory;
 import org.apache.hadoop.hbase.wal.WALSplitter;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The crash recovery of a real region, at a site that sets hbase.wal.split.to.hfile. */
 class WalSplitModeTest {
@@ -57,21 +57,23 @@ class WalSplitModeTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the remote plugin does not run in a RegionServer without regions, which splits WALs",
-      withExceptions = AssertionError.class)
   void standbyServerWithoutRegionsKeepsACellTtl() throws IOException {
     StandbyPluginSettings.getProperties().forEach(configuration::set);
+
+    new RegionServerCoprocessorHost(createServer(), configuration);
 
     assertThat(countCellsAfterRecovery()).isOne();
   }
 
+  private RegionServerServices createServer() {
+    return Reflection.newProxy(
+        RegionServerServices.class,
+        (proxy, method, arguments) ->
+            method.getName().equals("getConfiguration") ? configuration : null);
+  }
+
   private ServerEnvironment createEnvironment() {
-    RegionServerServices server =
-        Reflection.newProxy(
-            RegionServerServices.class,
-            (proxy, method, arguments) ->
-                method.getName().equals("getConfiguration") ? configuration : null);
+    RegionServerServices server = createServer();
     return Reflection.newProxy(
         ServerEnvironment.class,
         (proxy, method, arguments) -> method.getReturnType().isInstance(server) ? server : null);

@@ -1,0 +1,19 @@
+package dev.tallow.plugin.standby;
+
+import dev.tallow.plugin.WalSplitMode;
+import org.apache.hadoop.hbase.CoprocessorEnvironment;
+import org.apache.hadoop.hbase.Server;
+import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessor;
+import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessorEnvironment;
+
+/** Applies {@link WalSplitMode} before a RegionServer can split a WAL, which needs no region. */
+public final class StandbyRegionServerObserver implements RegionServerCoprocessor {
+  @Override
+  @SuppressWarnings("rawtypes")
+  public void start(CoprocessorEnvironment environment) {
+    if (((RegionServerCoprocessorEnvironment) environment).getOnlineRegions()
+        instanceof Server server) {
+      WalSplitMode.disableSplitToHFiles(server.getConfiguration());
+    }
+  }
+}
