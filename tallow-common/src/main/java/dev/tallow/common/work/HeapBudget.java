@@ -1,17 +1,27 @@
 package dev.tallow.common.work;
 
 import java.io.InterruptedIOException;
-import java.util.concurrent.Semaphore;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 
 /** A part of the heap that threads reserve before they use it, in order of arrival. Thread-safe. */
 public final class HeapBudget {
-  private static final int BYTES_PER_PERMIT = 1 << 20;
+  /** A smaller request waits for no other. */
+  private static final long MIN_RESERVED_BYTES = 1 << 20;
 
   /** Bounds the key ranges that a server's standbys and restores write at once. */
   public static final HeapBudget RANGES = new HeapBudget(Runtime.getRuntime().maxMemory() / 2);
 
-  private final int permitCount;
-  private final Semaphore permits;
+  private final long capacityBytes;
+  private final Lock lock = new ReentrantLock();
+  private final Queue<Condition> waiters = new ArrayDeque<>();
+  private long reservedBytes;
+
+  /** The part of {@link #reservedBytes} from {@link #reserveLongLivedBytes}. */
+  private long longLivedBytes;
 
   /** Returns its bytes to the budget when it is closed. */
   public interface Reservation extends AutoCloseable {
@@ -20,26 +30,66 @@ public final class HeapBudget {
   }
 
   public HeapBudget(long byteCount) {
-    permitCount = Math.toIntExact(byteCount / BYTES_PER_PERMIT);
-    permits = new Semaphore(permitCount, true);
+    capacityBytes = byteCount;
   }
 
   /**
-   * Waits for {@code byteCount} bytes, or for the whole budget if that is less. The calling thread
-   * must hold no other reservation of this budget.
+   * Waits for {@code byteCount} bytes, or until only long-lived reservations remain. The calling
+   * thread must hold no other reservation of this budget.
    */
   public Reservation reserveBytes(long byteCount) throws InterruptedIOException {
-    int count = (int) Math.min(permitCount, byteCount / BYTES_PER_PERMIT);
+    return reserve(byteCount, false);
+  }
+
+  /**
+   * As {@link #reserveBytes}, for a holder that may block on another site. No request waits for its
+   * release, so the caller must bound the sum of such reservations.
+   */
+  public Reservation reserveLongLivedBytes(long byteCount) throws InterruptedIOException {
+    return reserve(byteCount, true);
+  }
+
+  private Reservation reserve(long byteCount, boolean isLongLived) throws InterruptedIOException {
+    if (byteCount < MIN_RESERVED_BYTES) {
+      return () -> {};
+    }
+    long grantedBytes = Math.min(capacityBytes, byteCount);
+    Condition waiter = lock.newCondition();
+    lock.lock();
     try {
-      // A fair semaphore queues even a request for no permit.
-      if (count > 0) {
-        permits.acquire(count);
+      waiters.add(waiter);
+      while (!waiter.equals(waiters.peek())
+          || (reservedBytes + grantedBytes > capacityBytes && reservedBytes > longLivedBytes)) {
+        waiter.await();
       }
+      addBytes(grantedBytes, isLongLived);
+      return () -> addBytes(-grantedBytes, isLongLived);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException(
           "interrupted while waiting for " + byteCount + " bytes of heap");
+    } finally {
+      waiters.remove(waiter);
+      signalFirstWaiter();
+      lock.unlock();
     }
-    return () -> permits.release(count);
+  }
+
+  private void addBytes(long byteCount, boolean isLongLived) {
+    lock.lock();
+    try {
+      reservedBytes += byteCount;
+      longLivedBytes += isLongLived ? byteCount : 0;
+      signalFirstWaiter();
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void signalFirstWaiter() {
+    Condition first = waiters.peek();
+    if (first != null) {
+      first.signal();
+    }
   }
 }

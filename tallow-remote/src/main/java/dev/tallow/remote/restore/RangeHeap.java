@@ -35,10 +35,13 @@ final class RangeHeap {
     }
     long writerBytes = WRITER_BUFFER_COUNT * blockBytes * table.getSchema().families().size();
     long byteCount = Math.min(SITE_BYTES, table.estimateCursorHeap(blockBytes) + writerBytes);
-    HeapBudget.Reservation share =
-        (site == RestoreRequest.Site.SOURCE ? SOURCE_SHARE : REMOTE_SHARE).reserveBytes(byteCount);
+    boolean isSource = site == RestoreRequest.Site.SOURCE;
+    HeapBudget.Reservation share = (isSource ? SOURCE_SHARE : REMOTE_SHARE).reserveBytes(byteCount);
     try {
-      HeapBudget.Reservation total = HeapBudget.RANGES.reserveBytes(byteCount);
+      HeapBudget.Reservation total =
+          isSource
+              ? HeapBudget.RANGES.reserveLongLivedBytes(byteCount)
+              : HeapBudget.RANGES.reserveBytes(byteCount);
       return () -> {
         total.close();
         share.close();

@@ -42,6 +42,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -168,6 +171,35 @@ class RestoreFaultTest {
 
     largeLoad.get();
     assertThat(restores.getJob(largeId).rowCount()).isOne();
+  }
+
+  @Test
+  void blockedRestoreOfHugeCellsToTheSourceDelaysNoOtherReservation() throws Exception {
+    chain.appendCells("t", List.of(ChainBuilder.createPut("r", "f", "q", 2, new byte[5_000_000])));
+    RestoreRunner runner = new RestoreRunner(context, Runnable::run);
+    String id = submitRestore(RestoreRequest.Site.SOURCE);
+    runner.advanceJob(id);
+    ExecutorService threads = Executors.newCachedThreadPool();
+    try {
+      Future<?> load =
+          threads.submit(
+              () -> {
+                runner.loadRange(new RestoreRunner.Step(id, RestoreJob.Phase.LOADING, 0));
+                return null;
+              });
+      sourceLoadStarted.await();
+
+      // As a standby's range that needs more than the restore has left.
+      threads
+          .submit(() -> HeapBudget.RANGES.reserveBytes(Long.MAX_VALUE))
+          .get(1, TimeUnit.MINUTES)
+          .close();
+
+      assertThat(load).isNotDone();
+    } finally {
+      threads.shutdownNow();
+      assertThat(threads.awaitTermination(1, TimeUnit.MINUTES)).isTrue();
+    }
   }
 
   private static boolean isWaitingForHeap(Thread thread) {
