@@ -4,6 +4,7 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.Closer;
 import dev.tallow.common.objectstore.StagedObjectStore;
+import dev.tallow.common.store.UnreadableObjectException;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -21,6 +23,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.io.IOUtils;
@@ -171,6 +174,8 @@ final class HdfsObjectStore extends StagedObjectStore {
       return input.readAllBytes();
     } catch (EOFException e) {
       throw convertConnectionFailure(resolve(name), e);
+    } catch (BlockMissingException | ChecksumException e) {
+      throw new UnreadableObjectException(name, e);
     }
   }
 
@@ -198,6 +203,8 @@ final class HdfsObjectStore extends StagedObjectStore {
       return content;
     } catch (EOFException e) {
       throw convertConnectionFailure(resolve(name), e);
+    } catch (BlockMissingException | ChecksumException e) {
+      throw new UnreadableObjectException(name, e);
     } finally {
       if (!retained) {
         IOUtils.closeStream(input);

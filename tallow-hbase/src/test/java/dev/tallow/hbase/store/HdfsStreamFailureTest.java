@@ -3,12 +3,15 @@ package dev.tallow.hbase.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.tallow.common.store.UnreadableObjectException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.URI;
 import java.util.EnumSet;
+import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
@@ -16,6 +19,7 @@ import org.apache.hadoop.fs.FSInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.BlockMissingException;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.util.Progressable;
 import org.junit.jupiter.api.Test;
@@ -24,6 +28,8 @@ class HdfsStreamFailureTest {
   private static final String READ_ERRORS_KEY = "test.read-errors";
   private static final String NO_SPACE_ERROR = "no space left on device";
   private static final String REPLACED_ERROR = "Blocklist for /repository/report has changed!";
+  private static final String MISSING_BLOCK_ERROR = "no live nodes contain the block";
+  private static final String CHECKSUM_ERROR = "checksum error";
   private static final byte[] CONTENT = {1, 2, 3};
 
   /**
@@ -74,7 +80,12 @@ class HdfsStreamFailureTest {
             @Override
             public int read() throws IOException {
               if (streamIndex < readErrors.length && position > 0) {
-                throw new IOException(readErrors[streamIndex]);
+                throw switch (readErrors[streamIndex]) {
+                  case MISSING_BLOCK_ERROR ->
+                      new BlockMissingException(path.toString(), MISSING_BLOCK_ERROR, position);
+                  case CHECKSUM_ERROR -> new ChecksumException(CHECKSUM_ERROR, position);
+                  default -> new IOException(readErrors[streamIndex]);
+                };
               }
               return position < CONTENT.length ? CONTENT[position++] : -1;
             }
@@ -136,6 +147,18 @@ class HdfsStreamFailureTest {
     assertThatIOException()
         .isThrownBy(() -> store.list("keys"))
         .isExactlyInstanceOf(IOException.class);
+  }
+
+  @Test
+  void blockWithoutAReadableReplicaNamesItsObject() throws IOException {
+    for (String error : List.of(MISSING_BLOCK_ERROR, CHECKSUM_ERROR)) {
+      HdfsObjectStore store = openStore(error);
+      assertThatIOException()
+          .isThrownBy(() -> store.read("packs/1"))
+          .isInstanceOfSatisfying(
+              UnreadableObjectException.class,
+              failure -> assertThat(failure.getObjectName()).isEqualTo("packs/1"));
+    }
   }
 
   @Test

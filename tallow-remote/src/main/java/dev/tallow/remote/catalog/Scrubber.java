@@ -7,9 +7,11 @@ import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.FullManifest.Chunk;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.UnreadableObjectException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,12 @@ import org.slf4j.LoggerFactory;
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
 
+  /** Far longer than the restart of a DataNode, because damage starts a full. */
+  private static final Duration UNREADABLE_TIMEOUT = Duration.ofHours(1);
+
+  /** Two failures with a pause or a clock step between them are no lasting one. */
+  private static final int MIN_READ_ATTEMPT_COUNT = 10;
+
   private final Repository repository;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
@@ -36,6 +44,7 @@ public final class Scrubber {
   private final Map<TenantId, Long> startTimes = new ConcurrentHashMap<>();
 
   private final Map<TenantId, RepairInput> repairInputs = new ConcurrentHashMap<>();
+  private final Map<TenantId, ReadFailures> readFailures = new ConcurrentHashMap<>();
 
   /**
    * The stored position of a scrub. It is advisory: an old or lost one only repeats reads.
@@ -46,6 +55,9 @@ public final class Scrubber {
   record Position(long startTime, @Nullable String backupId, int entryIndex) {}
 
   private record RepairInput(List<String> damagedIds, String newestIntactId) {}
+
+  /** The consecutive steps that found the object {@code path} unreadable. */
+  private record ReadFailures(String path, long firstTime, int count) {}
 
   private record Entry(String table, Chunk chunk) {}
 
@@ -78,7 +90,35 @@ public final class Scrubber {
       }
       position = new Position(clock.millis(), fulls.get(0).id(), 0);
     }
-    return checkNextEntries(catalog, fulls, position);
+    try {
+      long byteCount = checkNextEntries(catalog, fulls, position);
+      readFailures.remove(tenant);
+      return byteCount;
+    } catch (UnreadableObjectException e) {
+      countReadFailure(catalog, e);
+      throw e;
+    }
+  }
+
+  /** Records an object as damaged once it has been unreadable for {@link #UNREADABLE_TIMEOUT}. */
+  private void countReadFailure(TenantRepository catalog, UnreadableObjectException failure)
+      throws IOException {
+    String path = failure.getObjectName();
+    long now = clock.millis();
+    ReadFailures failures =
+        readFailures.merge(
+            catalog.getTenant(),
+            new ReadFailures(path, now, 1),
+            (earlier, latest) ->
+                earlier.path().equals(path)
+                    ? new ReadFailures(path, earlier.firstTime(), earlier.count() + 1)
+                    : latest);
+    if (failures.count() >= MIN_READ_ATTEMPT_COUNT
+        && now - failures.firstTime() >= UNREADABLE_TIMEOUT.toMillis()) {
+      catalog.reportDamage(
+          path, "no replica was readable since " + Instant.ofEpochMilli(failures.firstTime()));
+      readFailures.remove(catalog.getTenant());
+    }
   }
 
   private boolean isDue(TenantId tenant, long lastStartTime) {
@@ -165,7 +205,7 @@ public final class Scrubber {
   private static Position readPosition(TenantRepository catalog) throws IOException {
     try {
       return catalog.getStorage().readDocument(getPath(catalog), Position.class);
-    } catch (FileNotFoundException | CorruptObjectException e) {
+    } catch (FileNotFoundException | CorruptObjectException | UnreadableObjectException e) {
       return new Position(catalog.getTenant().incarnation(), null, 0);
     }
   }

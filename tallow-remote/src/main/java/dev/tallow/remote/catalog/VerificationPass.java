@@ -11,6 +11,7 @@ import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.remote.catalog.Verifier.Depth;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -139,7 +140,7 @@ final class VerificationPass {
             path, "it has cut %d; expected %d".formatted(manifest.cut(), stored.cut()));
       }
       return manifest.tables();
-    } catch (FileNotFoundException | CorruptObjectException e) {
+    } catch (FileNotFoundException | CorruptObjectException | UnreadableObjectException e) {
       report(path, e);
       return List.of();
     }
@@ -169,7 +170,7 @@ final class VerificationPass {
         try {
           objectCount++;
           listed = indexes.readChunks(chunk.index());
-        } catch (FileNotFoundException | CorruptObjectException e) {
+        } catch (FileNotFoundException | CorruptObjectException | UnreadableObjectException e) {
           report(indexes.getPath(chunk.index()), e);
         }
         checkChunks(directory, listed);
@@ -214,6 +215,8 @@ final class VerificationPass {
     } catch (FileNotFoundException | EOFException | CorruptObjectException e) {
       report(path, e);
       damagedPaths.add(path);
+    } catch (UnreadableObjectException e) {
+      report(path, e);
     } finally {
       BUFFERED_BYTES.release(permitCount);
     }
@@ -252,7 +255,11 @@ final class VerificationPass {
     return rawBytes;
   }
 
+  /** An unreadable object keeps a backup in the quarantine, but is no evidence of new damage. */
   private void report(String path, IOException cause) throws IOException {
+    if (cause instanceof UnreadableObjectException && recorder != null) {
+      throw cause;
+    }
     String problem =
         cause instanceof FileNotFoundException
             ? "it is missing"

@@ -4,23 +4,31 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.resolve.CellResolver;
+import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.Eraser;
+import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.Scrubber;
 import dev.tallow.remote.catalog.Verifier;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -244,6 +252,55 @@ class ChunkSharingTest extends FullSimulationTestBase {
     scrubber.runOnce(catalog.getTenant());
 
     assertThat(listStates(first)).containsExactly(Backup.State.COMPLETE);
+  }
+
+  @Test
+  void objectThatStaysUnreadableForAnHourFailsItsFullUntilItReturns() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Backup first = simulation.runFull(catalog);
+    InstantSource clock = () -> Instant.ofEpochMilli(simulation.now);
+    Repository repository = new Repository(openStorageWithoutReplica(getFirstObject(first)), clock);
+    Scrubber scrubber = new Scrubber(repository, () -> new Settings(Map.of()), clock);
+    simulation.now += 18 * 24 * HOUR;
+    for (int minute = 0; minute <= 60; minute++) {
+      assertThat(listStates(first)).containsExactly(Backup.State.COMPLETE);
+      assertThatThrownBy(() -> scrubber.runOnce(catalog.getTenant()))
+          .isInstanceOf(UnreadableObjectException.class);
+      simulation.now += HOUR / 60;
+    }
+    assertThat(listStates(first)).containsExactly(Backup.State.FAILED);
+    assertThat(listEventTypes()).contains("corruption");
+
+    Backup second = simulation.runDueFull(catalog);
+    repository.open(catalog.getTenant()).refresh();
+    assertThat(scrubber.runOnce(catalog.getTenant())).isPositive();
+    assertThat(listStates(first, second))
+        .containsExactly(Backup.State.FAILED, Backup.State.COMPLETE);
+
+    assertThat(verifyTenant().problems()).isEmpty();
+    assertThat(listStates(first)).containsExactly(Backup.State.COMPLETE);
+  }
+
+  /** Returns a storage whose reads of {@code object} fail as those of a lost HDFS block do. */
+  private Storage openStorageWithoutReplica(Path object) throws IOException {
+    ObjectStore files = simulation.repositoryStorage.objects();
+    ObjectStore objects =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().startsWith("read")
+                  && resolvePath((String) arguments[0]).equals(object)) {
+                throw new UnreadableObjectException(
+                    (String) arguments[0], new IOException("Could not obtain block"));
+              }
+              try {
+                return method.invoke(files, arguments);
+              } catch (InvocationTargetException e) {
+                throw e.getCause();
+              }
+            });
+    return Storages.open(objects);
   }
 
   @Test
