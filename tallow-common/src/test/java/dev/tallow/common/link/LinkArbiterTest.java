@@ -15,6 +15,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The arbiter and agents' queues in simulated time, over a first-in, first-out link. */
 class LinkArbiterTest {
@@ -31,6 +32,7 @@ class LinkArbiterTest {
   private final InstantSource clock = () -> Instant.ofEpochMilli(now);
   private final Settings settings = new Settings(Map.of("link.bandwidth", "10MB/s"));
   private final LinkArbiter arbiter = new LinkArbiter(clock);
+  private final LinkArbiter otherServersArbiter = new LinkArbiter(clock);
   private final List<Agent> agents = List.of(new Agent(), new Agent(), new Agent());
   private final PriorityQueue<Delivery> deliveries =
       new PriorityQueue<>(Comparator.comparingDouble(Delivery::time));
@@ -49,6 +51,7 @@ class LinkArbiterTest {
     long deliveredBytes;
     long roundTripMillis = 2 * ONE_WAY_MILLIS;
     boolean paused;
+    LinkArbiter selectedArbiter = arbiter;
 
     void spendCredit(Lane lane, long total) {
       if (!paused) {
@@ -65,7 +68,7 @@ class LinkArbiterTest {
           new SenderReport(bandwidth, deliveredBytes, 0, inFlightBytes, roundTripMillis, lanes);
       deliveredBytes = 0;
       if (!reportsLost) {
-        transmit(40, 0, () -> arbiter.recordReport(sender, report));
+        transmit(40, 0, () -> selectedArbiter.recordReport(sender, report));
       }
     }
   }
@@ -149,6 +152,7 @@ class LinkArbiterTest {
         agents.stream().filter(agent -> !agent.paused).forEach(Agent::sendReport);
       }
       arbiter.runOnce();
+      otherServersArbiter.runOnce();
     }
     long endBytes = Stream.of(flows).mapToLong(flow -> flow.deliveredBytes).sum();
     return (double) (endBytes - startBytes) / seconds;
@@ -163,6 +167,19 @@ class LinkArbiterTest {
       measureRate(5);
       assertThat(measureRate(20, first, second)).isBetween(0.98 * budget, 1.01 * budget);
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "each server's arbiter grants the whole budget",
+      withExceptions = AssertionError.class)
+  void agentsThatReachDifferentServersShareTheBudget() {
+    agents.get(1).selectedArbiter = otherServersArbiter;
+    Flow first = new Flow(0, "a", TrafficClass.FULL, UNLIMITED);
+    Flow second = new Flow(1, "b", TrafficClass.FULL, UNLIMITED);
+    measureRate(10);
+    double rate = measureRate(20, first, second);
+    assertThat(rate).isBetween(0.98 * bandwidth, 1.01 * bandwidth);
   }
 
   @Test

@@ -22,8 +22,10 @@ import dev.tallow.common.store.Checksums;
 import dev.tallow.remote.image.NetSegmentProver;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -239,6 +241,32 @@ class NetSegmentsTest {
         .runOnce(TENANT);
 
     assertThat(PendingBackfill.of(fixture.catalog.refresh()).blocksLaterCuts()).isFalse();
+  }
+
+  @Test
+  void backfillMakesTheRangeRestorableWhileItsProofRuns() throws IOException {
+    Segment segment = appendAfterTombstone('r', 10_000);
+    List<Window> windowsDuringProof = new ArrayList<>();
+    InstantSource clock =
+        () -> {
+          try {
+            if (!fixture.catalog.refresh().garbage().pins().isEmpty()) {
+              sendPart(1);
+              windowsDuringProof.addAll(listWindows());
+            }
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          return fixture.clock.instant();
+        };
+
+    new NetSegmentProver(fixture.storage, fixture.repository, clock).runOnce(TENANT);
+
+    assertThat(windowsDuringProof).containsOnly(new Window(from, segment.to()));
+    assertThat(listWindows()).containsExactly(new Window(from, segment.to()));
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::type)
+        .doesNotContain(Event.Type.BACKFILL_REQUIRED);
   }
 
   @Test

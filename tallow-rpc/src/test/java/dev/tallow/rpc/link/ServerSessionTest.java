@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A session in simulated time, over connections that each carry a limited rate. */
@@ -34,7 +35,7 @@ class ServerSessionTest implements ServerSession.Events {
   private long linkRate = Long.MAX_VALUE;
   private double linkIdleTime;
   private final InstantSource clock = () -> Instant.ofEpochMilli(now);
-  private final Settings settings = new Settings(Map.of("link.bandwidth", "800Mbps"));
+  private Settings settings = new Settings(Map.of("link.bandwidth", "800Mbps"));
   private final SendQueue queue = new SendQueue(new Priorities(() -> settings, clock), clock);
   private final SendCounters counters = new SendCounters();
   private final List<FakeChannel> channels = new ArrayList<>();
@@ -162,15 +163,18 @@ class ServerSessionTest implements ServerSession.Events {
     assertThat(measureRate(25)).isGreaterThan(BANDWIDTH * 9 / 10);
   }
 
-  @Test
-  void connectionsThatDoNotRaiseTheRateOfAFullLinkAreNotMultiplied() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"160Mbps, 33", "800Mbps, 65"})
+  void connectionsThatDoNotRaiseTheRateOfAFullLinkAreNotMultiplied(
+      String bandwidth, int maxConnectionCount) throws IOException {
+    settings = new Settings(Map.of("link.bandwidth", bandwidth));
     linkRate = 8 * connectionRate;
     addCalls(1000);
     measureRate(5);
     assertThat(measureRate(100)).isGreaterThan(linkRate * 98 / 100);
     assertThat(channels)
-        .as("the control connection, the minimum of 32 others and one probe")
-        .hasSizeLessThanOrEqualTo(65);
+        .as("the control connection, the minimum of others and one probe")
+        .hasSizeLessThanOrEqualTo(maxConnectionCount);
   }
 
   @Test
