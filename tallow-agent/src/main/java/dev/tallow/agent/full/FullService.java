@@ -1,13 +1,12 @@
 package dev.tallow.agent.full;
 
-import com.google.common.primitives.Ints;
-import com.google.common.util.concurrent.RateLimiter;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.full.SnapshotSource;
+import dev.tallow.common.link.ByteThrottle;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.rpc.LinkClient;
@@ -17,6 +16,8 @@ import dev.tallow.source.full.RangeSender;
 import dev.tallow.source.full.SnapshotCollector;
 import dev.tallow.source.full.SnapshotTaker;
 import dev.tallow.source.full.WorkPoller;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -124,15 +125,18 @@ public final class FullService {
   private static void startWorkers(
       AgentContext agent, FullAgentContext context, WorkPoller poller) {
     Supplier<Settings> settings = agent.settings();
-    RateLimiter limiter = RateLimiter.create(1);
+    ByteThrottle throttle = new ByteThrottle(() -> settings.get().get(FullSettings.READ_RATE));
     int workerCount = settings.get().get(FullSettings.WORKERS);
     RangeSender sender =
         new RangeSender(
             context,
             poller,
             rawBytes -> {
-              limiter.setRate(Math.max(1, settings.get().get(FullSettings.READ_RATE)));
-              limiter.acquire(Ints.saturatedCast(rawBytes + 1));
+              try {
+                throttle.acquireBytes(rawBytes);
+              } catch (InterruptedIOException e) {
+                throw new UncheckedIOException(e);
+              }
             },
             agent.tasks().newExecutor("full-send", workerCount + SEND_THREAD_COUNT));
     List<RangeSender.Lane> lanes = new ArrayList<>(List.of(RangeSender.Lane.OLDEST));

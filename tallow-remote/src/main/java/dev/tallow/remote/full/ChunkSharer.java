@@ -56,14 +56,22 @@ record ChunkSharer(
     return shareMeasuredChunks(keys, sizes::getRawBytes);
   }
 
-  /** As {@link #shareChunks}, for rows that the caller has not read. */
+  /**
+   * As {@link #shareChunks}, for rows that the caller has not read. It also shares sparse and small
+   * objects, because the agent would have to read all of {@code keys} to store their rows again.
+   */
   Optional<ChunkBatch> verifyAndShareChunks(KeyRange keys) throws IOException {
-    return shareMeasuredChunks(keys, chunk -> base.verifyCells(chunk, keys));
+    return buildSharedBatch(keys, chunk -> base.verifyCells(chunk, keys), /* repack= */ false);
   }
 
   /** {@code measure} returns the raw bytes that each chunk, in order, has in {@code keys}. */
   Optional<ChunkBatch> shareMeasuredChunks(KeyRange keys, IoFutures.Mapper<Chunk, Long> measure)
       throws IOException {
+    return buildSharedBatch(keys, measure, /* repack= */ true);
+  }
+
+  private Optional<ChunkBatch> buildSharedBatch(
+      KeyRange keys, IoFutures.Mapper<Chunk, Long> measure, boolean repack) throws IOException {
     List<Chunk> shared = new ArrayList<>();
     Set<String> holders = new TreeSet<>();
 
@@ -76,8 +84,7 @@ record ChunkSharer(
         }
         if (chunk.runs().size() != 1
             || !listing.allowsSharing(entry, chunk)
-            || isSparse(chunk)
-            || isFragmented(chunk, siblings)) {
+            || (repack && (isSparse(chunk) || isFragmented(chunk, siblings)))) {
           return Optional.empty();
         }
         FullManifest.Extent extent = chunk.resolveExtent();

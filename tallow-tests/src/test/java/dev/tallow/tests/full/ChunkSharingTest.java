@@ -355,6 +355,21 @@ class ChunkSharingTest extends FullSimulationTestBase {
   }
 
   @Test
+  void rebaselineDoesNotReadUnchangedRowsOfSparseObjects() throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 8_000, 1, 200);
+    simulation.runFull(catalog);
+    updateCells(index -> index % 700 < 500);
+    simulation.runFull(catalog);
+    simulation.appendGap(catalog, simulation.now + HOUR);
+    simulation.source.readCellCount = 0;
+
+    assertRestores(simulation.runDueFull(catalog));
+
+    assertThat(simulation.source.readCellCount).isZero();
+  }
+
+  @Test
   void rebaselineReplacesADamagedChunkOfAnUnchangedStoreFile() throws Exception {
     start(1, SETTINGS);
     putRows(table, 3_000, 1, 200);
