@@ -20,9 +20,6 @@ import picocli.CommandLine.Parameters;
     name = "failback",
     description = "Make the source equal to the promoted copy, and move the tenant back to it.")
 final class FailbackCommand extends Subcommand {
-  /** A server refuses the request for a few seconds after a pause. */
-  private static final Duration START_TIMEOUT = Duration.ofSeconds(10);
-
   @Parameters(paramLabel = "TENANT")
   String tenant;
 
@@ -35,19 +32,19 @@ final class FailbackCommand extends Subcommand {
   public Integer call() throws IOException, InterruptedException {
     String path =
         ApiClient.formatPath("/v1/tenants/%s/standby/failback?dry_run=%s", tenant, dryRun.isSet);
+    Poller poller = new Poller(dryRun.isSet ? Duration.ZERO : timeout);
     RecoveryViews.Failback started =
-        new Poller(dryRun.isSet ? Duration.ZERO : START_TIMEOUT)
-            .poll(
-                () ->
-                    Optional.of(
-                        getRemoteApi()
-                            .post(
-                                path,
-                                Map.of(),
-                                ApiClient.DEFAULT_TIMEOUT,
-                                RecoveryViews.Failback.class)),
-                () -> "no server accepted the request");
-    RecoveryViews.Failback failback = dryRun.isSet ? started : waitForFailback(started);
+        poller.poll(
+            () ->
+                Optional.of(
+                    getRemoteApi()
+                        .post(
+                            path,
+                            Map.of(),
+                            ApiClient.DEFAULT_TIMEOUT,
+                            RecoveryViews.Failback.class)),
+            () -> "no server accepted the request");
+    RecoveryViews.Failback failback = dryRun.isSet ? started : waitForFailback(started, poller);
     print(
         failback,
         () ->
@@ -61,30 +58,24 @@ final class FailbackCommand extends Subcommand {
     return 0;
   }
 
-  private RecoveryViews.Failback waitForFailback(RecoveryViews.Failback started)
+  private RecoveryViews.Failback waitForFailback(RecoveryViews.Failback started, Poller poller)
       throws IOException, InterruptedException {
     String path = ApiClient.formatPath("/v1/tenants/%s/standby/failback", started.promotedId());
     AtomicReference<String> step = new AtomicReference<>(started.phase());
     try (ProgressLine progress = new ProgressLine()) {
-      return new Poller(timeout)
-          .poll(
-              () -> {
-                RecoveryViews.Failback current =
-                    getRemoteApi().get(path, RecoveryViews.Failback.class);
-                if (current.phase().equals(Failover.Phase.PROMOTED.toString())) {
-                  throw new RefusedException(
-                      "a promotion abandoned the failback of tenant " + current.tenant());
-                }
-                String text =
-                    current.phase() + (current.error() == null ? "" : ": " + current.error());
-                step.set(text);
-                progress.update(text);
-                return Optional.of(current).filter(RecoveryViews.Failback::complete);
-              },
-              () ->
-                  "the failback goes on ("
-                      + step.get()
-                      + "); run this command again to wait for it");
+      return poller.poll(
+          () -> {
+            RecoveryViews.Failback current = getRemoteApi().get(path, RecoveryViews.Failback.class);
+            if (current.phase().equals(Failover.Phase.PROMOTED.toString())) {
+              throw new RefusedException(
+                  "a promotion abandoned the failback of tenant " + current.tenant());
+            }
+            String text = current.phase() + (current.error() == null ? "" : ": " + current.error());
+            step.set(text);
+            progress.update(text);
+            return Optional.of(current).filter(RecoveryViews.Failback::complete);
+          },
+          () -> "the failback goes on (" + step.get() + "); run this command again to wait for it");
     }
   }
 }
