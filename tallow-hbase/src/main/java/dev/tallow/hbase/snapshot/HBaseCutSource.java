@@ -4,11 +4,13 @@ import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.SnapshotReader;
 import dev.tallow.common.full.TableSnapshot;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.RegionProbes;
 import dev.tallow.plugin.standby.CutRequest;
 import dev.tallow.plugin.standby.CutRequest.Action;
+import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.full.CutSource;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
@@ -50,7 +53,6 @@ public final class HBaseCutSource implements CutSource {
   private static final long MIN_LEAD_MILLIS = 500;
   private static final long MAX_LEAD_MILLIS = 120_000;
   private static final long POLL_MILLIS = 50;
-  private static final byte[] ATTRIBUTE = Bytes.toBytes(CutRequest.ATTRIBUTE);
 
   private final HBaseSite site;
   private final Supplier<Settings> settings;
@@ -124,6 +126,17 @@ public final class HBaseCutSource implements CutSource {
         snapshots.listTables(tenant).stream().sorted().toList());
   }
 
+  /** Returns -1 unless the promotion kept tombstones that the source may have purged. */
+  private long readMaxStaleTimestamp(String tenant) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return Long.parseLong(
+          admin
+              .getNamespaceDescriptor(tenant)
+              .getConfiguration()
+              .getOrDefault(Fence.STALE_TIMESTAMP_PROPERTY, "-1"));
+    }
+  }
+
   private TableState readTableState(TableName table) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       boolean enabled = admin.isTableEnabled(table);
@@ -145,6 +158,7 @@ public final class HBaseCutSource implements CutSource {
     private final long id = ThreadLocalRandom.current().nextLong(1L << 59);
     private final NamespaceState namespace;
     private final NamespaceSettings namespaceSettings;
+    private final long maxStaleTimestamp;
     private final Map<TableName, TableState> tables = new TreeMap<>();
     private final Map<TableName, List<byte[]>> startKeys = new TreeMap<>();
     private long time;
@@ -153,6 +167,7 @@ public final class HBaseCutSource implements CutSource {
       this.tenant = tenant;
       namespace = readNamespaceState(tenant);
       namespaceSettings = snapshots.readSettings(tenant);
+      maxStaleTimestamp = readMaxStaleTimestamp(tenant);
       for (String qualifier : namespace.tables()) {
         TableName table = TableName.valueOf(tenant, qualifier);
         TableState state = readTableState(table);
@@ -194,6 +209,10 @@ public final class HBaseCutSource implements CutSource {
 
     private Table takeSnapshot(TableName table) throws IOException, InterruptedException {
       NavigableMap<byte[], Long> readPoints = waitForReadPoints(table);
+      NavigableMap<byte[], Long> staleSequenceIds =
+          maxStaleTimestamp < 0
+              ? new TreeMap<>()
+              : sendProbes(table, Fence.STALE_SEQUENCE_ID_ATTRIBUTE, "");
       TableSnapshot snapshot =
           snapshots
               .takeSnapshot(tenant, table.getQualifierAsString(), snapshots.newSnapshotName())
@@ -209,18 +228,27 @@ public final class HBaseCutSource implements CutSource {
                 && snapshot.splitKeys().stream().allMatch(readPoints::containsKey));
         startKeys.remove(table);
       }
+      StaleTombstoneFilter filter =
+          new StaleTombstoneFilter(
+              site.getConfiguration(),
+              Objects.requireNonNull(tables.get(table)).descriptor(),
+              maxStaleTimestamp,
+              time);
       return new Table(
           snapshot,
           keys -> {
             progressListener.accept(tenant);
-            return snapshots.readSnapshot(
-                snapshot.name(),
-                keys,
-                time,
-                readPoints.isEmpty()
-                    ? Long.MAX_VALUE
-                    : readPoints.floorEntry(keys.start()).getValue());
+            return filter.omitTombstones(
+                snapshots.readSnapshot(snapshot.name(), keys, time, getBound(readPoints, keys)),
+                getBound(staleSequenceIds, keys));
           });
+    }
+
+    /** A disabled table has no {@code sequenceIds}, and so no bound. */
+    private static long getBound(NavigableMap<byte[], Long> sequenceIds, KeyRange keys) {
+      return sequenceIds.isEmpty()
+          ? Long.MAX_VALUE
+          : sequenceIds.floorEntry(keys.start()).getValue();
     }
 
     private NavigableMap<byte[], Long> waitForReadPoints(TableName table)
@@ -241,26 +269,31 @@ public final class HBaseCutSource implements CutSource {
       return readPoints;
     }
 
-    /** Returns each region's reply by start key; none for a disabled table. */
     private NavigableMap<byte[], Long> sendRequest(TableName table, Action action)
         throws IOException {
+      return sendProbes(table, CutRequest.ATTRIBUTE, new CutRequest(action, id, time).format());
+    }
+
+    /** Returns each region's reply by start key; none for a disabled table. */
+    private NavigableMap<byte[], Long> sendProbes(TableName table, String attribute, String request)
+        throws IOException {
       List<byte[]> keys = startKeys.getOrDefault(table, List.of());
-      byte[] request = Bytes.toBytes(new CutRequest(action, id, time).format());
+      byte[] name = Bytes.toBytes(attribute);
       List<Get> gets =
           keys.stream()
               .map(
                   key ->
                       new Get(key.length == 0 ? new byte[1] : key)
-                          .setAttribute(CutRequest.ATTRIBUTE, request))
+                          .setAttribute(attribute, Bytes.toBytes(request)))
               .toList();
       NavigableMap<byte[], Long> replies = new TreeMap<>(Arrays::compareUnsigned);
       for (Result result : RegionProbes.sendProbes(site.getConnection(), table, gets)) {
-        if (!result.containsColumn(ATTRIBUTE, ATTRIBUTE)) {
+        if (!result.containsColumn(name, name)) {
           throw new IOException(
               "a region of table %s cannot pin a cut; install this release's plugin on the remote RegionServers"
                   .formatted(table));
         }
-        replies.put(keys.get(replies.size()), Bytes.toLong(result.getValue(ATTRIBUTE, ATTRIBUTE)));
+        replies.put(keys.get(replies.size()), Bytes.toLong(result.getValue(name, name)));
       }
       return replies;
     }

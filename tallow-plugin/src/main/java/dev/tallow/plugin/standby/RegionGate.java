@@ -26,7 +26,7 @@ final class RegionGate {
   private volatile @Nullable Fence fence;
   private volatile @Nullable StaleTombstoneGuard tombstoneGuard;
 
-  /** Valid after {@link #beginWrite}. Null unless the copy was promoted with stale tombstones. */
+  /** Valid after {@link #getFence}. Null unless the copy was promoted with stale tombstones. */
   @Nullable StaleTombstoneGuard getTombstoneGuard() {
     return tombstoneGuard;
   }
@@ -62,11 +62,14 @@ final class RegionGate {
               admin.getNamespaceDescriptor(table.getNamespaceAsString());
           String timestamp = namespace.getConfigurationValue(Fence.STALE_TIMESTAMP_PROPERTY);
           // Set first, so that every write that the new fence admits finds it.
-          tombstoneGuard =
-              timestamp == null
-                  ? null
-                  : new StaleTombstoneGuard(
-                      (HRegion) region.getRegion(), Long.parseLong(timestamp));
+          if (timestamp == null) {
+            tombstoneGuard = null;
+          } else if (tombstoneGuard == null
+              || namespace.getConfigurationValue(Fence.FROZEN_BRANCH_PROPERTY) == null) {
+            // A freeze keeps the guard, so that the last full has the clients' tombstones.
+            tombstoneGuard =
+                new StaleTombstoneGuard((HRegion) region.getRegion(), Long.parseLong(timestamp));
+          }
           fence = Fence.find(namespace);
         } catch (RuntimeException e) {
           throw new IOException("cannot read the standby fence of table " + table, e);

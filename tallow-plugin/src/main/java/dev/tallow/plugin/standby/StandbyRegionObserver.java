@@ -191,7 +191,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
 
   /**
    * Answers a reload with one cell whose qualifier is the attribute and whose value is the fence's
-   * session, and a {@link CutRequest} likewise.
+   * session, and the other probes likewise.
    */
   @Override
   public void preGetOp(
@@ -203,18 +203,27 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
       long reply =
           cut.answerRequest(
               context.getEnvironment().getRegion(), CutRequest.parse(Bytes.toString(cutRequest)));
-      byte[] name = Bytes.toBytes(CutRequest.ATTRIBUTE);
-      result.add(new KeyValue(get.getRow(), name, name, Bytes.toBytes(reply)));
+      result.add(createReply(get, CutRequest.ATTRIBUTE, Bytes.toBytes(reply)));
+      context.bypass();
+    } else if (get.getAttribute(Fence.STALE_SEQUENCE_ID_ATTRIBUTE) != null) {
+      gate.getFence(context.getEnvironment());
+      StaleTombstoneGuard guard = gate.getTombstoneGuard();
+      long sequenceId = guard == null ? -1 : guard.getMaxStaleSequenceId();
+      result.add(createReply(get, Fence.STALE_SEQUENCE_ID_ATTRIBUTE, Bytes.toBytes(sequenceId)));
       context.bypass();
     } else if (get.getAttribute(Fence.RELOAD_ATTRIBUTE) != null) {
       gate.reloadAndDrain(context.getEnvironment());
       Fence fence = gate.getFence(context.getEnvironment());
-      byte[] name = Bytes.toBytes(Fence.RELOAD_ATTRIBUTE);
       result.add(
-          new KeyValue(
-              get.getRow(), name, name, Bytes.toBytes(fence == null ? "" : fence.session())));
+          createReply(
+              get, Fence.RELOAD_ATTRIBUTE, Bytes.toBytes(fence == null ? "" : fence.session())));
       context.bypass();
     }
+  }
+
+  private static Cell createReply(Get probe, String attribute, byte[] value) {
+    byte[] name = Bytes.toBytes(attribute);
+    return new KeyValue(probe.getRow(), name, name, value);
   }
 
   /**

@@ -12,11 +12,13 @@ import static org.awaitility.Awaitility.await;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.full.SnapshotReader;
 import dev.tallow.common.model.CellCursor;
-import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.snapshot.HBaseCutSource;
+import dev.tallow.hbase.standby.HBasePromotedCopies;
+import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.full.CutSource;
@@ -25,6 +27,7 @@ import dev.tallow.tests.plugin.LocalFiles;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
@@ -44,7 +47,6 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The tombstones and the table states that a promoted copy has. */
 interface PromotionCases {
@@ -181,24 +183,47 @@ interface PromotionCases {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a write removes such a tombstone",
-      withExceptions = AssertionError.class)
   default void cutOfAKeptCopyHasNoPurgedTombstone() throws Exception {
     ScriptedTenant tenant = createTenant("kept_cut");
     promoteWithStaleTombstones(tenant);
 
+    assertThat(readCut("kept_cut")).isEmpty();
+  }
+
+  @Test
+  default void cutOfAFrozenKeptCopyHasTheTombstonesThatMaskItsWrites() throws Exception {
+    ScriptedTenant tenant = createTenant("kept_frozen");
+    applyPurge(tenant);
+    tenant.logCell(DELETE_FAMILY, "r2", "d:", 11);
+    tenant.applyAndCompare();
+    StandbyControl.requestPromotionWithoutLoads(tenant.catalog);
+    tenant.runApplier();
+    try (Table table = getRemoteConnection().getTable(tenant.getTableName())) {
+      table.delete(new Delete(Bytes.toBytes("r3")).addFamily(Bytes.toBytes("d"), 5));
+    }
+    HBaseSite site = openSite();
+    try (HBaseStandby standby = new HBaseStandby(site)) {
+      new HBasePromotedCopies(site, standby)
+          .freezeCopy(new TenantId("kept_frozen", 1), 1_000, new TenantId("kept_frozen", 2));
+    }
+
+    assertThat(readCut("kept_frozen")).containsExactly("r2/DELETE_FAMILY", "r3/DELETE_FAMILY");
+  }
+
+  /** Returns the row and the type of each cell in a cut of the tenant's only table. */
+  private List<String> readCut(String tenant) throws Exception {
     var source =
         new HBaseCutSource(openSite(), () -> new Settings(Map.of()), InstantSource.system());
-    CutSource.Table table = source.takeCut("kept_cut", 0).tables().get(0);
-
+    CutSource.Table table = source.takeCut(tenant, 0).tables().get(0);
+    List<String> keys = new ArrayList<>();
     try (CellCursor cells = new SnapshotReader(table.opener(), table.snapshot(), KeyRange.ALL)) {
       for (var cell = cells.next(); cell != null; cell = cells.next()) {
-        assertThat(cell.type()).isEqualTo(CellType.PUT);
+        keys.add(Bytes.toString(cell.row()) + "/" + cell.type());
       }
     } finally {
-      source.deleteSnapshots("kept_cut");
+      source.deleteSnapshots(tenant);
     }
+    return keys;
   }
 
   @Test
