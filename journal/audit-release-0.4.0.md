@@ -41,7 +41,7 @@ Neither have drops after rollbacks, pins, drills, holds in a full shard, suspend
 
 ## Leads, each seen once or only read
 
-- After an 11 s pause of the only server, `standby failback --timeout 80s` exited with 1 after 10 s, and changed nothing.
+- After an 11 s pause of the only server, `standby failback --timeout 80s` exited with 1 after 10 s, and changed nothing. This is [fixed](bug-failback-ignores-timeout.md).
 - A split inside a net segment makes a promotion reload the whole standby, probably because of the purge that follows it.
 - Including a paused tenant again logged "an operator resumed the tenant".
 - `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` once measured 8,026,467 bytes against its limit of 8,000,000, at a load over 100. The count includes bytes in flight. Excluding them under the same limit was rejected as less strict.
