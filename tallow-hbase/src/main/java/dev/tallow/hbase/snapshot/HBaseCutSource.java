@@ -211,7 +211,7 @@ public final class HBaseCutSource implements CutSource {
       NavigableMap<byte[], Long> readPoints = waitForReadPoints(table);
       NavigableMap<byte[], Long> staleSequenceIds =
           maxStaleTimestamp < 0
-              ? new TreeMap<>()
+              ? new TreeMap<>(Arrays::compareUnsigned)
               : sendProbes(table, Fence.STALE_SEQUENCE_ID_ATTRIBUTE, "");
       TableSnapshot snapshot =
           snapshots
