@@ -5,6 +5,8 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.plugin.source.LossMarker;
+import dev.tallow.plugin.source.LossRecord;
 import dev.tallow.plugin.source.PurgeMarker;
 import dev.tallow.plugin.source.StoreMarker;
 import dev.tallow.plugin.source.WalFileName;
@@ -67,6 +69,7 @@ final class StreamReader implements Closeable {
     WalOffset position;
     long walBytes;
     boolean epochsRefreshed;
+    boolean serverDead;
     @Nullable WalChain chain;
 
     Batch(WalOffset position, ReadLimit limit) {
@@ -101,6 +104,7 @@ final class StreamReader implements Closeable {
         from.equals(WalPosition.START)
             ? startStream(end, limit)
             : new Batch(new WalOffset(WalFileName.parse(from.file()), from.offset()), limit);
+    batch.serverDead = end.offset() == HBaseWalSource.END_OF_FILE;
     boolean reachedEnd = batch.position.file().compareTo(end.file()) > 0;
     try {
       while (!reachedEnd && readFile(batch, end)) {
@@ -324,7 +328,11 @@ final class StreamReader implements Closeable {
       WalOffset entryEnd = current.getOffset();
       batch.walBytes += entryEnd.offset() - batch.position.offset();
       batch.position = entryEnd;
-      if (!entry.getKey().getTableName().isSystemTable() && !entry.getEdit().isEmpty()) {
+      // A live server's sample has reported every loss before its end.
+      Optional<LossRecord> loss = batch.serverDead ? LossMarker.tryParse(entry) : Optional.empty();
+      if (loss.isPresent()) {
+        batch.addLoss(cluster.convertLoss(loss.get()));
+      } else if (!entry.getKey().getTableName().isSystemTable() && !entry.getEdit().isEmpty()) {
         try {
           convertEntry(batch, entry.getKey(), entry.getEdit());
         } catch (WalFileReader.DamagedWalException | InvalidProtocolBufferException e) {

@@ -1,11 +1,14 @@
 package dev.tallow.plugin.source;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.plugin.QuotasAndGrants;
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.ServerName;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 
 /** Writes the records that a master or a RegionServer would. */
 public final class PluginRecords {
@@ -21,22 +24,22 @@ public final class PluginRecords {
     control.getJournal().saveSettings(number, namespace, new QuotasAndGrants(quotas, new byte[0]));
   }
 
-  /**
-   * Starts the record writer of {@code server}, and returns a task that records a tenant's loss.
-   */
-  public static Consumer<String> startLossRecorder(Configuration configuration, String server)
-      throws IOException {
-    RecordWriter writer =
-        new RecordWriter(configuration, server, cause -> control -> {}, control -> {});
-    if (!writer.write(control -> control.getServer(server).markCovered())) {
-      throw new IOException("the first record of " + server + " missed its deadline");
-    }
-    return tenant -> {
-      LossRecord loss =
-          new LossRecord(
-              server + ".1", server, Set.of(tenant), false, 1, 1, "a change is in no WAL");
-      writer.write(control -> control.addLoss(loss));
-    };
+  /** Records the opening of {@code region}, and returns a task that records a tenant's loss. */
+  public static Consumer<String> startLossRecorder(
+      Configuration configuration, String server, HRegion region) throws IOException {
+    ServerRecorder recorder =
+        ServerRecorder.getInstance(
+            Reflection.newProxy(
+                RegionServerServices.class,
+                (proxy, method, arguments) ->
+                    switch (method.getName()) {
+                      case "getConfiguration" -> configuration;
+                      case "getServerName" -> ServerName.valueOf(server);
+                      case "hashCode" -> System.identityHashCode(proxy);
+                      default -> throw new UnsupportedOperationException(method.getName());
+                    }));
+    recorder.recordOpening(region);
+    return tenant -> recorder.recordLoss(tenant, "a change is in no WAL");
   }
 
   /** Records that a region of {@code tenant} opened at the start of {@code file}. */

@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import java.io.IOException;
 import java.net.ConnectException;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.client.Scan;
@@ -15,7 +16,6 @@ import org.apache.hadoop.hbase.regionserver.HRegionServer;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.security.User;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.MasterProtos;
-import org.apache.hadoop.hbase.zookeeper.MasterAddressTracker;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hbase.thirdparty.com.google.common.base.Throwables;
@@ -33,7 +33,13 @@ final class ActiveMasterHooks implements RegionObserver {
   private static final long PROBE_RETRY_MILLIS = 100;
 
   private final RegionServerServices services;
-  private volatile @Nullable ServerName recordedMaster;
+  private volatile @Nullable String recordedMaster;
+
+  private enum ProbeResult {
+    RUNNING,
+    NOT_RUNNING,
+    UNKNOWN
+  }
 
   ActiveMasterHooks(RegionServerServices services) {
     this.services = services;
@@ -53,10 +59,16 @@ final class ActiveMasterHooks implements RegionObserver {
   private void recordActiveMaster() {
     Hook.runGuarded(
         () -> {
-          ServerName master = findActiveMaster();
-          if (master != null && !master.equals(recordedMaster) && mayBeRunning(master)) {
-            ServerRecorder.getInstance(services).recordActiveMaster(master.getServerName());
-            recordedMaster = master;
+          MasterElection election = findElection().orElse(null);
+          if (election == null || election.master().equals(recordedMaster)) {
+            return;
+          }
+          ProbeResult result = probeMaster(ServerName.valueOf(election.master()));
+          if (result != ProbeResult.NOT_RUNNING) {
+            ServerRecorder.getInstance(services)
+                .recordActiveMaster(
+                    result == ProbeResult.RUNNING ? election.master() : election.formatName());
+            recordedMaster = election.master();
           }
         },
         cause -> ServerRecorder.getInstance(services).recordActiveMaster("(unknown)"));
@@ -67,12 +79,12 @@ final class ActiveMasterHooks implements RegionObserver {
    * coprocessors. Such a master refuses the call; any other failure proves nothing. One that dies
    * during a call closes the connection, and refuses the next.
    */
-  private boolean mayBeRunning(ServerName master) throws IOException, InterruptedException {
+  private ProbeResult probeMaster(ServerName master) throws IOException, InterruptedException {
     long deadline = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(PROBE_TIMEOUT_MILLIS);
     for (int probeCount = 1; ; probeCount++) {
       try {
         callMaster(master);
-        return true;
+        return ProbeResult.RUNNING;
       } catch (ServiceException e) {
         Throwable cause = Throwables.getRootCause(e);
         boolean isStarting =
@@ -81,11 +93,11 @@ final class ActiveMasterHooks implements RegionObserver {
         boolean isDead =
             cause instanceof ConnectException && !(cause instanceof ConnectTimeoutException);
         if (isStarting || isDead) {
-          return false;
+          return ProbeResult.NOT_RUNNING;
         }
       }
       if (probeCount == MAX_PROBE_COUNT || System.nanoTime() - deadline >= 0) {
-        return true;
+        return ProbeResult.UNKNOWN;
       }
       Thread.sleep(PROBE_RETRY_MILLIS);
     }
@@ -103,11 +115,13 @@ final class ActiveMasterHooks implements RegionObserver {
   }
 
   /** Prefers ZooKeeper to the server's cached address, which can trail a failover. */
-  private @Nullable ServerName findActiveMaster() {
+  private Optional<MasterElection> findElection() {
     try {
-      return MasterAddressTracker.getMasterAddress(services.getZooKeeper());
-    } catch (Exception e) {
-      return ((HRegionServer) services).getMasterAddressTracker().getMasterAddress();
+      return MasterElection.findCurrent(services.getZooKeeper());
+    } catch (IOException e) {
+      return Optional.ofNullable(
+              ((HRegionServer) services).getMasterAddressTracker().getMasterAddress())
+          .map(master -> new MasterElection(master.getServerName(), 0));
     }
   }
 }

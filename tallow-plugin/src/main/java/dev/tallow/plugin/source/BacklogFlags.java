@@ -2,48 +2,51 @@ package dev.tallow.plugin.source;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Objects;
-import org.apache.hadoop.hbase.zookeeper.ZKUtil;
-import org.apache.hadoop.hbase.zookeeper.ZKWatcher;
-import org.apache.hadoop.hbase.zookeeper.ZNodePaths;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.master.region.MasterRegion;
+import org.apache.hadoop.hbase.master.region.MasterRegionFactory;
+import org.apache.hadoop.hbase.util.Bytes;
 
 /**
  * The masters that have acknowledged operations which the journal lacks. HBase completes DDL
- * without a NameNode, so these flags are outside HDFS, unlike those of {@link ClusterFlags}.
+ * without a NameNode, so these flags need none, unlike those of {@link ClusterFlags}.
  */
 interface BacklogFlags {
   List<String> listProcesses() throws IOException;
 
   void setFlag(String process, boolean backlogged) throws IOException;
 
-  /** One persistent node for each flag. */
-  record InZooKeeper(ZKWatcher watcher) implements BacklogFlags {
+  /**
+   * One column for each flag in the master's local region. HBase stores its procedures there, so a
+   * master that cannot set its flag cannot complete the step that needs it either.
+   */
+  record InMasterRegion(MasterRegion region) implements BacklogFlags {
+    private static final byte[] ROW = Bytes.toBytes("tallow-backlogged");
+    private static final byte[] FAMILY = MasterRegionFactory.STATE_FAMILY;
+
+    /** With equal timestamps, the last put wins whatever the masters' clocks say. */
+    private static final long TIMESTAMP = 1;
+
     @Override
     public List<String> listProcesses() throws IOException {
-      try {
-        return Objects.requireNonNullElse(
-            ZKUtil.listChildrenNoWatch(watcher, getParent()), List.of());
-      } catch (Exception e) {
-        throw new IOException("cannot list " + getParent(), e);
-      }
+      Result flags = region.get(new Get(ROW).addFamily(FAMILY));
+      return flags.isEmpty()
+          ? List.of()
+          : flags.listCells().stream()
+              .filter(flag -> Bytes.toBoolean(CellUtil.cloneValue(flag)))
+              .map(flag -> Bytes.toString(CellUtil.cloneQualifier(flag)))
+              .toList();
     }
 
     @Override
     public void setFlag(String process, boolean backlogged) throws IOException {
-      String node = ZNodePaths.joinZNode(getParent(), process);
-      try {
-        if (backlogged) {
-          ZKUtil.createWithParents(watcher, node);
-        } else {
-          ZKUtil.deleteNodeFailSilent(watcher, node);
-        }
-      } catch (Exception e) {
-        throw new IOException("cannot update " + node, e);
-      }
-    }
-
-    private String getParent() {
-      return ZNodePaths.joinZNode(watcher.getZNodePaths().baseZNode, "tallow-backlogged");
+      Put flag =
+          new Put(ROW)
+              .addColumn(FAMILY, Bytes.toBytes(process), TIMESTAMP, Bytes.toBytes(backlogged));
+      region.update(store -> store.put(flag));
     }
   }
 }

@@ -18,6 +18,7 @@ import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.client.TableState;
+import org.apache.hadoop.hbase.master.HMaster;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.procedure.RestoreSnapshotProcedure;
 import org.apache.hadoop.hbase.procedure2.Procedure;
@@ -47,11 +48,17 @@ final class MasterJournal {
 
   private long lastNumber;
 
+  // HBase has no other accessor of the local region. PluginLinkage checks that this one exists.
+  @SuppressWarnings("RestrictedApi")
   MasterJournal(MasterServices master) throws IOException {
-    this(master, new BacklogFlags.InZooKeeper(master.getZooKeeper()));
+    this(
+        master,
+        new BacklogFlags.InMasterRegion(((HMaster) master).getMasterRegion()),
+        MasterElection.readInitializationZxid(master.getZooKeeper()));
   }
 
-  MasterJournal(MasterServices master, BacklogFlags backlogFlags) throws IOException {
+  MasterJournal(MasterServices master, BacklogFlags backlogFlags, long initializationZxid)
+      throws IOException {
     this.master = master;
     this.staleRegions = new StaleRegions(master);
     String process = PROCESS_PREFIX + master.getServerName();
@@ -68,7 +75,8 @@ final class MasterJournal {
     boolean hasCounter =
         new ClusterFlags(master.getConfiguration()).listWriters().contains(process);
     this.journal = new JournalWriter(writer, fence, backlogFlags, process);
-    writer.write(control -> recover(control, process, loadedLate && !hasCounter));
+    var unjournaled = new UnjournaledMasters(master, loadedLate && !hasCounter, initializationZxid);
+    writer.write(control -> recover(control, process, unjournaled));
   }
 
   /** Whether a master has let an operation proceed whose record is not in the journal yet. */
@@ -404,8 +412,7 @@ final class MasterJournal {
     }
   }
 
-  /** {@code ranWithoutPlugin} is whether this master served clients before it loaded the plugin. */
-  private void recover(ControlDirectory control, String process, boolean ranWithoutPlugin)
+  private void recover(ControlDirectory control, String process, UnjournaledMasters unjournaled)
       throws IOException {
     control.abortFormerMasters();
     JournalFiles files = control.getJournal();
@@ -420,22 +427,7 @@ final class MasterJournal {
       appendFile(
           files, files.listNamespaces().stream().map(JournalRecord::createMasterStart).toList());
     }
-    boolean hasPredecessor =
-        flags.listWriters().stream()
-            .anyMatch(previous -> previous.startsWith(PROCESS_PREFIX) && !previous.equals(process));
-    String self = master.getServerName().getServerName();
-    if (hasPredecessor && ranWithoutPlugin) {
-      appendLoss(files, "", describeMissingPlugin(self));
-    }
-    ProcessMarkers processes = new ProcessMarkers(master.getConfiguration());
-    for (String previous : processes.listActiveMasters()) {
-      if (!previous.equals(self)) {
-        if (hasPredecessor && control.getCounter(PROCESS_PREFIX + previous).findValue().isEmpty()) {
-          appendLoss(files, "", describeMissingPlugin(previous));
-        }
-        processes.removeActiveMaster(previous);
-      }
-    }
+    unjournaled.reportLosses(control, flags, cause -> appendLoss(files, "", cause));
     for (String previous : flags.listWriters()) {
       // Its counter in the spool stays: a master that was only paused would report that as a loss.
       if (previous.startsWith(PROCESS_PREFIX) && !previous.equals(process)) {
@@ -443,10 +435,6 @@ final class MasterJournal {
       }
     }
     journal.reportBackloggedPredecessors(flags, cause -> appendLoss(files, "", cause));
-  }
-
-  private static String describeMissingPlugin(String master) {
-    return "master " + master + " was active without the plugin, so its DDL is not in the journal";
   }
 
   private void addIntent(JournalFiles files, DdlIntent intent) throws IOException {

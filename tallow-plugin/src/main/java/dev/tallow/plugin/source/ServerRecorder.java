@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.apache.hadoop.conf.Configuration;
@@ -27,6 +28,7 @@ import org.apache.hadoop.hbase.security.visibility.VisibilityController;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALSplitUtil;
+import org.slf4j.LoggerFactory;
 
 /** Records a RegionServer's WAL files, regions, bulk loads and losses, and answers samples. */
 final class ServerRecorder {
@@ -52,8 +54,8 @@ final class ServerRecorder {
   /** Guarded by itself. */
   private final ServerLosses losses = new ServerLosses();
 
-  /** Keys of the losses that no sample has returned. Guarded by {@link #losses}. */
-  private final Set<String> unreportedLosses = new HashSet<>();
+  /** The losses that no sample has returned, by scope. Guarded by {@link #losses}. */
+  private final Map<String, CompletableFuture<Void>> unreportedLosses = new HashMap<>();
 
   /** Every presence record that was written, by name. Belongs to the writer's thread. */
   private final Map<String, RegionPresence> presences = new LinkedHashMap<>();
@@ -264,13 +266,38 @@ final class ServerRecorder {
     recordLoss(table.getNamespaceAsString(), idSuffix, cause);
   }
 
+  /** A repetition waits for the first loss of its scope, which may not be durable yet. */
   private void recordLoss(String tenant, String idSuffix, String cause) {
+    CompletableFuture<Void> recorded = new CompletableFuture<>();
+    CompletableFuture<Void> first;
     synchronized (losses) {
-      if (!unreportedLosses.add(tenant + idSuffix)) {
+      first = unreportedLosses.putIfAbsent(tenant + idSuffix, recorded);
+    }
+    if (first != null) {
+      first.join();
+      return;
+    }
+    try {
+      LossRecord loss = createLoss(Set.of(tenant), idSuffix, cause);
+      if (!writer.write(control -> control.addLoss(loss)) && !writer.isDisabled()) {
+        logLoss(loss);
+      }
+    } finally {
+      recorded.complete(null);
+    }
+  }
+
+  /** Any of the WALs will do, because capture resolves a server's streams together. */
+  private void logLoss(LossRecord loss) {
+    for (WAL wal : trackedWals.keySet()) {
+      try {
+        LossMarker.appendLoss(wal, loss);
         return;
+      } catch (IOException e) {
+        LoggerFactory.getLogger(ServerRecorder.class)
+            .warn("Tallow cannot log loss {} in {}: {}", loss.id(), wal, e.toString());
       }
     }
-    writer.write(addLoss(Set.of(tenant), idSuffix, cause));
   }
 
   ServerSample takeSample(SampleService.Purpose purpose) throws IOException {
@@ -372,13 +399,17 @@ final class ServerRecorder {
   }
 
   private RecordWriter.Write addLoss(Set<String> tenants, String idSuffix, String cause) {
+    LossRecord loss = createLoss(tenants, idSuffix, cause);
+    return control -> control.addLoss(loss);
+  }
+
+  /** Every later sample reports the result. */
+  private LossRecord createLoss(Set<String> tenants, String idSuffix, String cause) {
     long now = System.currentTimeMillis();
     String id = server + "." + recordCounter.incrementAndGet() + idSuffix;
-    LossRecord loss;
     synchronized (losses) {
-      loss = losses.addLoss(new LossRecord(id, server, tenants, false, now, now, cause));
+      return losses.addLoss(new LossRecord(id, server, tenants, false, now, now, cause));
     }
-    return control -> control.addLoss(loss);
   }
 
   private synchronized WalTracker trackWal(WAL wal) throws IOException {

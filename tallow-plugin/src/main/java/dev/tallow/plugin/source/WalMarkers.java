@@ -9,7 +9,9 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.MultiVersionConcurrencyControl;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKeyImpl;
 
@@ -47,19 +49,23 @@ public final class WalMarkers {
 
   /** Appends a marker to the region's WAL and syncs it. */
   static void appendMarker(HRegion region, byte[] qualifier, byte[] value) throws IOException {
-    RegionInfo info = region.getRegionInfo();
+    appendMarker(region.getWAL(), region.getRegionInfo(), region.getMVCC(), qualifier, value);
+  }
+
+  static void appendMarker(
+      WAL wal, RegionInfo info, MultiVersionConcurrencyControl mvcc, byte[] qualifier, byte[] value)
+      throws IOException {
     long now = System.currentTimeMillis();
     WALEdit edit = new WALEdit();
     edit.add(
         new KeyValue(WALEdit.getRowForRegion(info), WALEdit.METAFAMILY, qualifier, now, value),
         WALEdit.METAFAMILY);
-    WALKeyImpl key =
-        new WALKeyImpl(info.getEncodedNameAsBytes(), info.getTable(), now, region.getMVCC());
+    WALKeyImpl key = new WALKeyImpl(info.getEncodedNameAsBytes(), info.getTable(), now, mvcc);
     try {
-      region.getWAL().sync(region.getWAL().appendMarker(info, key, edit));
+      wal.sync(wal.appendMarker(info, key, edit));
     } finally {
       if (key.getWriteEntry() != null) {
-        region.getMVCC().complete(key.getWriteEntry());
+        mvcc.complete(key.getWriteEntry());
       }
     }
   }

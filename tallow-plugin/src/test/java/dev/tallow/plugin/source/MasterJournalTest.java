@@ -2,28 +2,33 @@ package dev.tallow.plugin.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
+import com.google.common.reflect.Reflection;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.source.JournalRecord.Kind;
 import java.io.File;
 import java.io.IOException;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.master.MasterServices;
+import org.apache.hadoop.hbase.master.region.MasterRegion;
+import org.apache.hadoop.hbase.master.region.MasterRegionFactory;
+import org.apache.hadoop.hbase.regionserver.MemStoreLAB;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hbase.wal.WALFactory;
 import org.apache.hadoop.hdfs.protocol.DSQuotaExceededException;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,31 +38,12 @@ class MasterJournalTest {
   private static final TableName TABLE = TableName.valueOf("a:t");
   private static final AtomicReference<Callable<?>> PAUSE = new AtomicReference<>();
 
+  private static final long INITIALIZATION_ZXID = 50;
   private static final String START_CODE_KEY = "test.start-code";
   private static final AtomicInteger DISCONNECTED_MASTER = new AtomicInteger();
 
-  private final Set<String> backloggedProcesses = ConcurrentHashMap.newKeySet();
-  private final BacklogFlags backlogFlags =
-      new BacklogFlags() {
-        @Override
-        public List<String> listProcesses() {
-          return List.copyOf(backloggedProcesses);
-        }
-
-        @Override
-        public void setFlag(String process, boolean backlogged) throws IOException {
-          if (!isZooKeeperReachable) {
-            throw new IOException("ZooKeeper is unreachable");
-          }
-          if (backlogged) {
-            backloggedProcesses.add(process);
-          } else {
-            backloggedProcesses.remove(process);
-          }
-        }
-      };
   private final Configuration configuration = new Configuration();
-  private volatile boolean isZooKeeperReachable = true;
+  private final Closer resources = Closer.create();
   @TempDir private File directory;
 
   /** Runs {@link #PAUSE} once, just before the rename that commits a file of the journal. */
@@ -97,6 +83,14 @@ class MasterJournalTest {
     configuration.set(PluginSettings.SPOOL_KEY, new File(directory, "spool").toURI().toString());
     configuration.set("fs.file.impl", PausingFileSystem.class.getName());
     configuration.setBoolean("fs.file.impl.disable.cache", true);
+    configuration.set(WALFactory.WAL_PROVIDER, "filesystem");
+    configuration.setBoolean(CommonFSUtils.UNSAFE_STREAM_CAPABILITY_ENFORCE, false);
+    configuration.setBoolean(MemStoreLAB.USEMSLAB_KEY, false);
+  }
+
+  @AfterEach
+  void closeRegions() throws IOException {
+    resources.close();
   }
 
   @Test
@@ -147,6 +141,23 @@ class MasterJournalTest {
   }
 
   @Test
+  void silentMasterIsALossOnlyIfItWroteItsNamespaces() throws IOException {
+    ProcessMarkers processes = new ProcessMarkers(configuration);
+    startMaster(1, false);
+    processes.addActiveMaster(
+        new MasterElection(getName(2).getServerName(), INITIALIZATION_ZXID + 1).formatName());
+    startMaster(3, false);
+    assertThat(listKinds()).isEmpty();
+
+    processes.addActiveMaster(
+        new MasterElection(getName(4).getServerName(), INITIALIZATION_ZXID - 1).formatName());
+    startMaster(5, false);
+
+    assertThat(listKinds()).containsExactly(Kind.LOSS);
+    assertThat(processes.listActiveMasters()).isEmpty();
+  }
+
+  @Test
   void masterThatLoadsThePluginAfterItsStartIsALoss() throws IOException {
     startMaster(1, false);
     startMaster(2, true);
@@ -154,6 +165,7 @@ class MasterJournalTest {
     assertThat(listKinds()).containsExactly(Kind.LOSS);
   }
 
+  /** These masters have no ZooKeeper either. */
   @Test
   void masterThatDiesWithARecordThatHdfsRefusedIsALoss() throws IOException {
     MasterJournal former = startMaster(100, false);
@@ -168,42 +180,56 @@ class MasterJournalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the successor finds neither the record nor a backlog flag",
-      withExceptions = AssertionError.class)
-  void masterThatDiesWithoutHdfsAndZooKeeperIsALoss() throws IOException {
-    MasterJournal former = startMaster(200, false);
-    DISCONNECTED_MASTER.set(200);
-    isZooKeeperReachable = false;
+  void masterThatStoresAnOverdueRecordIsNoLoss() throws IOException {
+    MasterJournal former = startMaster(300, false);
+    DISCONNECTED_MASTER.set(300);
     former.append(Kind.DISABLE_TABLE, TABLE);
+    DISCONNECTED_MASTER.set(0);
+    await()
+        .ignoreExceptions()
+        .until(() -> former.takeSample(SampleService.Purpose.CAPTURE) != null);
 
-    isZooKeeperReachable = true;
-    startMaster(201, false);
+    startMaster(301, false);
 
-    assertThat(listKinds()).containsExactly(Kind.LOSS);
+    assertThat(listKinds()).containsExactly(Kind.DISABLE_TABLE);
   }
 
-  /** Replaces the predecessor's WAL directory, as HBase does. */
+  @Test
+  @ExpectedToFail(
+      value = "the master does not limit its journal",
+      withExceptions = AssertionError.class)
+  void journalThatNoAgentReadsStaysUnderTheCap() throws IOException {
+    long capBytes = 4_000_000;
+    ControlDirectory control = ControlDirectory.open(configuration);
+    control.publishBudget(capBytes / 100 * 15);
+    MasterJournal journal = startMaster(400, false);
+    for (int index = 0; index < 5; index++) {
+      journal.append(Kind.ALTER_TABLE, TABLE, new byte[1_000_000]);
+    }
+
+    Path spool = new Path(configuration.get(PluginSettings.SPOOL_KEY));
+    assertThat(spool.getFileSystem(configuration).getContentSummary(spool).getLength())
+        .isLessThan(capBytes);
+  }
+
+  /** Opening the local region fences the predecessor and replays its WAL. */
   private MasterJournal startMaster(int startCode, boolean initialized) throws IOException {
-    Path wals = new Path(configuration.get(HConstants.HBASE_DIR), "MasterData/WALs");
-    FileSystem fileSystem = wals.getFileSystem(configuration);
-    fileSystem.delete(wals, true);
-    fileSystem.mkdirs(new Path(wals, getName(startCode).getServerName()));
     Configuration own = new Configuration(configuration);
     own.setInt(START_CODE_KEY, startCode);
-    return new MasterJournal(
-        (MasterServices)
-            Proxy.newProxyInstance(
-                getClass().getClassLoader(),
-                new Class<?>[] {MasterServices.class},
-                (proxy, method, arguments) ->
-                    switch (method.getName()) {
-                      case "getConfiguration" -> own;
-                      case "getServerName" -> getName(startCode);
-                      case "isInitialized" -> initialized;
-                      default -> throw new UnsupportedOperationException(method.getName());
-                    }),
-        backlogFlags);
+    MasterServices master =
+        Reflection.newProxy(
+            MasterServices.class,
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "getConfiguration" -> own;
+                  case "getServerName" -> getName(startCode);
+                  case "isInitialized" -> initialized;
+                  case "isStopped", "isAborted" -> false;
+                  default -> throw new UnsupportedOperationException(method.getName());
+                });
+    MasterRegion region = MasterRegionFactory.create(master);
+    resources.register(() -> region.close(/* abort= */ true));
+    return new MasterJournal(master, new BacklogFlags.InMasterRegion(region), INITIALIZATION_ZXID);
   }
 
   private static ServerName getName(int startCode) {

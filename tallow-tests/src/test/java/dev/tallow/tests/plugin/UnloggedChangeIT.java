@@ -96,6 +96,11 @@ class UnloggedChangeIT {
         assertThat(namespaces.getScanner(new Scan().setOneRowLimit()).next()).isNotNull();
         crash.get(1, TimeUnit.MINUTES);
       }
+      // The master is frozen: its connections open, and no call gets an answer.
+      try (ServerSocket unused =
+          new ServerSocket(elected.getPort(), 50, InetAddress.getLoopbackAddress())) {
+        assertThat(namespaces.getScanner(new Scan().setOneRowLimit()).next()).isNotNull();
+      }
     } finally {
       FIXTURE.getCluster().startNode(MASTER);
     }
