@@ -1,8 +1,8 @@
-# A drop during an exclusion ends a pause (open)
+# A drop during an exclusion ended a pause
 
 - **Found by** an independent tester (a model).
-- **Symptom.** The drop of a paused and then excluded namespace is sent, and deletes its standby. Its backups stay. Including a paused tenant again also logs a resumption and a pause that no operator requested.
-- **Cause.** A queue has one mode. The exclusion replaces the pause, and the recorded pause is restored only for a namespace that exists.
-- **Fix.** Not attempted.
-- **Cost.** None.
-- **Test.** `SpoolSwapScenarioTest.pauseOutlastsADropDuringAnExclusion`, which is expected to fail.
+- **Symptom.** The drop of a paused and then excluded namespace was sent, and deleted its standby. Including a paused tenant again also logged a resumption and a pause that no operator requested.
+- **Cause.** A queue had one mode. The exclusion replaced the pause, and the recorded pause was restored only for a namespace that exists.
+- **Fix.** The queue records that an exclusion has suspended a pause. A drop or the end of the exclusion restores the pause in the same commit.
+- **Cost.** An optional field in the queue's state.
+- **Test.** `SpoolSwapScenarioTest.pauseOutlastsADropDuringAnExclusion`.

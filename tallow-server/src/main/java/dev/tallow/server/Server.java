@@ -19,6 +19,7 @@ import dev.tallow.hbase.store.RepositoryStore;
 import dev.tallow.remote.catalog.HoldRecords;
 import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.RetentionRecords;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.api.ApiServer;
@@ -82,7 +83,9 @@ public final class Server {
         new Repository(
             storage,
             clock,
-            new HoldRecords(new HBaseHoldMarkers(site.getConfiguration(), "holds")));
+            new HoldRecords(new HBaseHoldMarkers(site.getConfiguration(), "holds")),
+            new RetentionRecords(
+                tenant -> new HBaseHoldMarkers(site.getConfiguration(), "retention/" + tenant)));
     HoldRecords.Markers fullMarkers = new HBaseHoldMarkers(site.getConfiguration(), "fulls");
     tasks.repeat(
         "full-records",

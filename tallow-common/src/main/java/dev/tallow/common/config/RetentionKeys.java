@@ -1,6 +1,8 @@
 package dev.tallow.common.config;
 
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Maps;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -68,5 +70,30 @@ public final class RetentionKeys {
         previous.listOverriddenTenants().stream()
             .filter(tenant -> previous.get(setting, tenant).compareTo(fallback) > 0)
             .map(tenant -> getOverrideKey(setting, tenant)));
+  }
+
+  /**
+   * Returns the text of {@code key}, one of {@link #selectTexts} for {@code tenant}, that keeps
+   * more.
+   */
+  public static String selectLongerText(String key, String tenant, String first, String second) {
+    Settings firstSettings = new Settings(Map.of(key, first));
+    Settings secondSettings = new Settings(Map.of(key, second));
+    boolean isShorter =
+        Stream.of(CatalogSettings.MINIMUM_RETENTION, PolicySettings.RETENTION)
+                .anyMatch(setting -> isLess(firstSettings, secondSettings, setting, tenant))
+            || Stream.of(
+                    PolicySettings.KEEP_WEEKLY,
+                    PolicySettings.KEEP_MONTHLY,
+                    PolicySettings.KEEP_YEARLY)
+                .anyMatch(setting -> isLess(firstSettings, secondSettings, setting, tenant));
+    return isShorter ? second : first;
+  }
+
+  private static <T extends Comparable<T>> boolean isLess(
+      Settings first, Settings second, Setting<T> setting, String tenant) {
+    return Comparators.emptiesFirst(Comparator.<T>naturalOrder())
+            .compare(first.find(setting, tenant), second.find(setting, tenant))
+        < 0;
   }
 }

@@ -97,13 +97,19 @@ public interface FullRemote {
   /** The size of a queued full's tenant. */
   record SizeReport(FullId full, long sourceBytes) {}
 
-  /** Snapshots that hold every change up to {@code logFrom} and none after {@code cut}. */
+  /**
+   * Snapshots that hold every change up to {@code logFrom} and none after {@code cut}.
+   *
+   * @param repeated whether a server has accepted an answer to {@code request} or a later one, or
+   *     has stored the full. If the request is still current, the repository has gone back.
+   */
   record Snapshots(
       SnapshotRequest request,
       long logFrom,
       long cut,
       NamespaceSettings settings,
-      List<TableSnapshot> tables) {}
+      List<TableSnapshot> tables,
+      boolean repeated) {}
 
   /** A range that cannot be read. */
   record MissingFile(RangeId range, String message) {}
@@ -112,11 +118,14 @@ public interface FullRemote {
    * Names of snapshots.
    *
    * @param unsentRanges the rows left to read from each snapshot that can be renewed
+   * @param storedFulls the ids of the tenant's newest fulls that have a cut
    */
-  record SnapshotNames(Set<String> names, Map<String, List<KeyRange>> unsentRanges) {
-    /** A server before format version 3 omits {@code unsentRanges}. */
+  record SnapshotNames(
+      Set<String> names, Map<String, List<KeyRange>> unsentRanges, Set<String> storedFulls) {
+    /** A server before format version 3 omits {@code unsentRanges} and {@code storedFulls}. */
     public SnapshotNames {
       unsentRanges = Objects.requireNonNullElse(unsentRanges, Map.of());
+      storedFulls = Objects.requireNonNullElse(storedFulls, Set.of());
     }
   }
 }

@@ -6,7 +6,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 
-/** The markers of holds, releases or fulls under the remote HBase's root directory. */
+/** The markers of holds, releases, fulls or retentions under the remote HBase's root directory. */
 public class HoldMarkers {
   private final RecordDirectory records;
 

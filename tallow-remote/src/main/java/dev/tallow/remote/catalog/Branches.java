@@ -53,6 +53,7 @@ public final class Branches {
     TenantRepository branch = repository.open(divergence.branch());
     Failover failover = branch.getState().controls().failover();
     if (failover == null) {
+      repository.restoreRetention(origin);
       CatalogState inherited = catalog.refreshLog();
       branch.commit(update -> createBranch(origin, divergence, inherited, update));
       repository.refreshTenants();
@@ -265,6 +266,7 @@ public final class Branches {
           Backup last = fulls.isEmpty() ? null : fulls.get(fulls.size() - 1);
           boolean frozen = failover.phase() == Phase.FROZEN;
           if (last != null && last.state() == Backup.State.RUNNING) {
+            maybeReplaceFull(catalog, update, last);
             return;
           }
           if (frozen && last != null && last.state() == Backup.State.COMPLETE) {
@@ -280,20 +282,45 @@ public final class Branches {
     return catalog.getState().findRunningFull();
   }
 
-  /** Completes a branch's full, whose {@code logFrom} equals its cut. */
+  /** Completes a branch's full, whose {@code logFrom} equals its cut, or replaces it. */
   public void completeFull(TenantId branch, String backupId, Backup.Stored stored, long storedBytes)
       throws IOException {
     TenantRepository catalog = repository.open(branch);
     FullObjectChecker.requireObjects(catalog, backupId, stored);
-    catalog.commit(
-        update -> {
-          long logEnd = update.getState().logEnd();
-          if (logEnd < stored.cut()) {
-            update.add(
-                new CatalogChange.AppendSegment(Segment.ofGap(logEnd, stored.cut(), NO_LOG)));
-          }
-          catalog.storeFull(update, backupId, stored, storedBytes, 0);
-        });
+    CatalogState state =
+        catalog.commit(
+            update -> {
+              Backup full = Chains.requireBackup(branch, update.getState(), backupId);
+              if (full.state() == Backup.State.RUNNING && maybeReplaceFull(catalog, update, full)) {
+                return;
+              }
+              long logEnd = update.getState().logEnd();
+              if (logEnd < stored.cut()) {
+                update.add(
+                    new CatalogChange.AppendSegment(Segment.ofGap(logEnd, stored.cut(), NO_LOG)));
+              }
+              catalog.storeFull(update, backupId, stored, storedBytes, 0);
+            });
+    Backup full = Chains.requireBackup(branch, state, backupId);
+    if (full.state() != Backup.State.FAILED) {
+      repository.getFullRecords().recordFull(branch, full, stored.cut());
+    }
+  }
+
+  /** Returns whether it failed the running {@code full} and started another. */
+  private boolean maybeReplaceFull(TenantRepository catalog, CatalogUpdate update, Backup full) {
+    boolean mayHaveCut =
+        repository
+            .getFullRecords()
+            .mayHaveCut(catalog.getTenant(), update.getState(), full, update.getTime());
+    if (mayHaveCut) {
+      update.abort(
+          full,
+          Backup.State.FAILED,
+          "a server has restarted or an older copy has replaced the repository, so it starts again with a new id");
+      catalog.addFull(update, Objects.requireNonNull(full.full()).reason(), false);
+    }
+    return mayHaveCut;
   }
 
   /**

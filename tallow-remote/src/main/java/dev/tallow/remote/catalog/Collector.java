@@ -60,9 +60,12 @@ public final class Collector {
     Map<String, Garbage.Pin> expiredPins =
         pinExpiry.selectExpiredPins(
             tenant, catalog.getRecent().garbage().pins(), clock.millis(), newestLogEnd.get());
+    RetentionRecords.Listing retentionMarkers =
+        repository.getRetentionRecords().listMarkers(tenant);
     CatalogState state =
         catalog.commitIfDue(
             update -> {
+              retentionMarkers.restoreKeys(update);
               RetentionPolicy policy =
                   new RetentionPolicy(current, tenant.name(), unknownTenants, update.getState());
               policy.recordKeys(update);
@@ -85,6 +88,7 @@ public final class Collector {
                     }
                   });
             });
+    retentionMarkers.replaceMarkers(state);
     if (state.controls().hold() == null) {
       sharedObjects.condemnUnusedObjects(catalog);
     }

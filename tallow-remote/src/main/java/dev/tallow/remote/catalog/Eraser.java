@@ -67,11 +67,13 @@ public final class Eraser {
     repository.getHoldRecords().loadEntries();
     CatalogState state;
     try {
+      repository.restoreRetention(tenant);
       state = repository.open(tenant).refresh();
     } catch (CorruptObjectException e) {
       long endTime = repository.findClosedDivergence(tenant).orElseThrow(() -> e).to();
       repository.getHoldRecords().getControls(tenant).requireNoHold(tenant, "erasing it");
       TenantId current = repository.findTenant(tenant.name()).orElseThrow(() -> e);
+      repository.restoreRetention(current);
       CatalogState currentState = repository.open(current).refresh();
       currentState.controls().requireNoHold(tenant, "erasing it");
       checkUnretained(repository, tenant, currentState, endTime, settings, now);

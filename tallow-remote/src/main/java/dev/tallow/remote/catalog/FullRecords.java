@@ -21,13 +21,18 @@ import java.util.regex.Pattern;
  * use the last listing, so fulls complete while the markers are unavailable. Thread-safe.
  */
 public final class FullRecords {
-  static final String FAILURE_CAUSE =
+  public static final String FAILURE_CAUSE =
       "an older copy replaced the repository, and it may have completed before that";
 
   private static final Pattern NAME_FORMAT =
       Pattern.compile("(.+)\\.(table|all)\\.(\\d{1,18})\\.(\\d{1,18})");
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
+  private final long creationTime;
+
+  FullRecords(long creationTime) {
+    this.creationTime = creationTime;
+  }
 
   /** A table full can overlap a full of every table, so each kind has an entry. */
   private record Key(TenantId tenant, boolean tableFull) {}
@@ -101,5 +106,16 @@ public final class FullRecords {
       catalog.abortFull(backupId, Backup.State.FAILED, FAILURE_CAUSE);
       throw new RefusedException("full %s failed: %s".formatted(backupId, FAILURE_CAUSE));
     }
+  }
+
+  /**
+   * Whether the running {@code full} of a promoted copy may have had a cut in lost commits. The
+   * markers can go back with the repository, and no source records these fulls, so this includes
+   * each full that is older than this process. Such a full has no progress to resume.
+   */
+  boolean mayHaveCut(TenantId branch, CatalogState state, Backup full, long now) {
+    Entry entry = entries.get(new Key(branch, false));
+    return (full.started() < creationTime && creationTime <= now)
+        || (entry != null && entry.contradictsCut(state, full, Long.MAX_VALUE, now));
   }
 }

@@ -24,7 +24,8 @@ public final class Repository implements Catalog {
   private final CachedValue<List<TenantId>> tenants;
   private final IdleRanges idleRanges;
   private final HoldRecords holdRecords;
-  private final FullRecords fullRecords = new FullRecords();
+  private final RetentionRecords retentionRecords;
+  private final FullRecords fullRecords;
   private final CompletedSteps completedSteps;
   private final Set<TenantId> erasedTenants = ConcurrentHashMap.newKeySet();
   private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
@@ -34,7 +35,17 @@ public final class Repository implements Catalog {
   }
 
   public Repository(Storage storage, InstantSource clock, HoldRecords holdRecords) {
+    this(storage, clock, holdRecords, RetentionRecords.NONE);
+  }
+
+  public Repository(
+      Storage storage,
+      InstantSource clock,
+      HoldRecords holdRecords,
+      RetentionRecords retentionRecords) {
+    this.retentionRecords = retentionRecords;
     this.holdRecords = holdRecords;
+    this.fullRecords = new FullRecords(clock.millis());
     this.storage = storage;
     this.clock = clock;
     this.tenants =
@@ -46,6 +57,15 @@ public final class Repository implements Catalog {
 
   public FullRecords getFullRecords() {
     return fullRecords;
+  }
+
+  RetentionRecords getRetentionRecords() {
+    return retentionRecords;
+  }
+
+  /** Commits the retention keys that the catalog of {@code tenant} has lost. */
+  public void restoreRetention(TenantId tenant) throws IOException {
+    open(tenant).commit(retentionRecords.listMarkers(tenant)::restoreKeys);
   }
 
   public HoldRecords getHoldRecords() {

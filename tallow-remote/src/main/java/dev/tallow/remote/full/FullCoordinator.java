@@ -10,6 +10,7 @@ import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.FullRecords;
 import dev.tallow.remote.catalog.Sharing;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.LongAccumulator;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -112,14 +114,23 @@ final class FullCoordinator {
                 : List.of());
   }
 
-  /** Adds the snapshots, unless their request was answered or withdrawn. */
+  /**
+   * Adds the snapshots, unless their request was answered or withdrawn. Fails the full if the
+   * repository has lost an earlier answer, after which the full may have got another cut.
+   */
   void addSnapshots(FullRemote.Snapshots snapshots) throws IOException {
     long now = clock.millis();
-    log.commit(
-        state ->
-            state.needsSnapshots() && state.generation() == snapshots.request().generation()
-                ? List.of(new FullChange.AddSnapshots(snapshots, now))
-                : List.of());
+    Predicate<FullState> isRequested =
+        state -> state.needsSnapshots() && state.generation() == snapshots.request().generation();
+    if (!snapshots.repeated()) {
+      log.commit(
+          state ->
+              isRequested.test(state)
+                  ? List.of(new FullChange.AddSnapshots(snapshots, now))
+                  : List.of());
+    } else if (isRequested.test(refresh())) {
+      catalog.abortFull(backup.id(), Backup.State.FAILED, FullRecords.FAILURE_CAUSE);
+    }
   }
 
   /** Requests a new snapshot for the unstored rows of the range's table. */

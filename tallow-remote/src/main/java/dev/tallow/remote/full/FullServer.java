@@ -39,6 +39,7 @@ public final class FullServer implements FullRemote {
   private static final Logger LOG = LoggerFactory.getLogger(FullServer.class);
 
   private static final Duration BLOCKED_LIFETIME = Duration.ofSeconds(15);
+  private static final int MAX_REPORTED_FULL_COUNT = 16;
 
   private final Storage storage;
   private final Catalog catalog;
@@ -182,13 +183,19 @@ public final class FullServer implements FullRemote {
   public SnapshotNames listNeededSnapshots(String tenant) throws IOException {
     Set<String> names = new TreeSet<>();
     Map<String, List<KeyRange>> unsentRanges = new TreeMap<>();
+    Set<String> storedFulls = new TreeSet<>();
     // A promoted copy and the source's tenant have the same name.
     Set<TenantId> ids = new TreeSet<>();
     catalog.findTenant(tenant).ifPresent(ids::add);
     catalog.listTenants().stream().filter(id -> id.name().equals(tenant)).forEach(ids::add);
     for (TenantId id : ids) {
       TenantCatalog tenantCatalog = catalog.open(id);
-      for (Backup backup : FullCoordinator.listUnstoredFulls(tenantCatalog.refresh())) {
+      CatalogState state = tenantCatalog.refresh();
+      Lists.reverse(state.backups()).stream()
+          .filter(backup -> backup.findStored().isPresent() && state.controls().failover() == null)
+          .limit(MAX_REPORTED_FULL_COUNT)
+          .forEach(backup -> storedFulls.add(backup.id()));
+      for (Backup backup : FullCoordinator.listUnstoredFulls(state)) {
         for (TableProgress table : open(tenantCatalog, backup).refresh().listReadableTables()) {
           names.add(table.snapshot().name());
           if (!SnapshotWindows.hasDdl(tenantCatalog.getState(), table, Long.MAX_VALUE)) {
@@ -197,7 +204,7 @@ public final class FullServer implements FullRemote {
         }
       }
     }
-    return new SnapshotNames(names, unsentRanges);
+    return new SnapshotNames(names, unsentRanges, storedFulls);
   }
 
   @Override

@@ -3,11 +3,14 @@ package dev.tallow.remote.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +95,44 @@ class RepeatedFullTest {
     copy.catalog.abortFull(backupId, Backup.State.CANCELLED, "test");
 
     assertThat(copy.completeFull().state()).isEqualTo(Backup.State.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullOfAPromotedCopyIsReplaced(boolean restartsServer) throws IOException {
+    TenantId branch = new TenantId("promoted", copy.time.get());
+    original.time.set(copy.time.get());
+    String id = startBranchFull(copy, branch);
+    if (!restartsServer) {
+      assertThat(
+              completeBranchFull(
+                  original, original.repository, branch, startBranchFull(original, branch)))
+          .isEqualTo(Backup.State.COMPLETE);
+      synchronizeMarkers();
+    }
+    copy.time.addAndGet(60_000);
+    Repository server = restartsServer ? new Repository(copy.storage, copy.clock) : copy.repository;
+
+    assertThat(completeBranchFull(copy, server, branch, id)).isEqualTo(Backup.State.FAILED);
+
+    String nextId = server.open(branch).refresh().findRunningFull().orElseThrow().id();
+    assertThat(completeBranchFull(copy, server, branch, nextId)).isEqualTo(Backup.State.COMPLETE);
+  }
+
+  private static String startBranchFull(RepositoryFixture fixture, TenantId branch)
+      throws IOException {
+    Branches branches = new Branches(fixture.repository);
+    branches.createOriginlessBranch(branch);
+    return branches.maybeStartFull(branch, new Settings(Map.of())).orElseThrow().id();
+  }
+
+  private static Backup.State completeBranchFull(
+      RepositoryFixture fixture, Repository server, TenantId branch, String id) throws IOException {
+    long time = fixture.time.addAndGet(1_000);
+    Backup.Stored stored = new Backup.Stored("manifest", time, time);
+    fixture.writeManifest(branch, id, stored);
+    new Branches(server).completeFull(branch, id, stored, 1);
+    return server.open(branch).refresh().findBackup(id).orElseThrow().state();
   }
 
   private void synchronizeMarkers() throws IOException {

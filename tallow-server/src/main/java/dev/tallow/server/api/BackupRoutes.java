@@ -210,6 +210,7 @@ record BackupRoutes(
   private BackupView expireBackup(ApiRequest request) throws IOException {
     String id = request.getParameter("id");
     TenantId tenant = getTenantOfBackup(id);
+    repository.restoreRetention(tenant);
     TenantCatalog catalog = openForChange(request, tenant);
     return BackupView.of(
         tenant,

@@ -1,8 +1,10 @@
 package dev.tallow.source.full;
 
+import com.google.common.collect.Maps;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FullRemote;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -98,9 +100,14 @@ public final class SnapshotCollector {
 
   private FullRemote.SnapshotNames listNeededSnapshots(String tenant)
       throws IOException, InterruptedException {
-    return !context.spool().open(tenant).getState().mode().isProtected()
-        ? new FullRemote.SnapshotNames(Set.of(), Map.of())
-        : context.remote().listNeededSnapshots(tenant);
+    TenantSpool queue = context.spool().open(tenant);
+    if (!queue.getState().mode().isProtected()) {
+      return new FullRemote.SnapshotNames(Set.of(), Map.of(), Set.of());
+    }
+    FullRemote.SnapshotNames needed = context.remote().listNeededSnapshots(tenant);
+    // An older copy of the repository would renew the snapshots that are about to be deleted.
+    queue.recordAnsweredGenerations(Maps.asMap(needed.storedFulls(), id -> Integer.MAX_VALUE));
+    return needed;
   }
 
   /**

@@ -8,6 +8,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.work.Stall;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.spool.SpoolState;
+import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -163,6 +164,9 @@ public final class SnapshotTaker {
       }
       OptionalLong cut = barrier.poll();
       if (!recordCaptureWait(cut.isEmpty()) && listing != null) {
+        TenantSpool queue = context.spool().open(tenant);
+        String backupId = request.full().backupId();
+        int answeredGeneration = queue.refresh().answeredGenerations().getOrDefault(backupId, -1);
         context
             .remote()
             .addSnapshots(
@@ -171,9 +175,11 @@ public final class SnapshotTaker {
                     listing.logFrom(),
                     Math.max(cut.getAsLong(), listing.logFrom()),
                     listing.settings(),
-                    snapshots));
+                    snapshots,
+                    answeredGeneration >= request.generation()));
         committed = true;
         snapshotNames.clear();
+        queue.recordAnsweredGenerations(Map.of(backupId, request.generation()));
       }
     }
 

@@ -192,7 +192,7 @@ final class TenantShipper {
   }
 
   private synchronized @Nullable Shipment claimShipment(boolean mayUpload) {
-    if (state.mode() == SpoolState.Mode.PAUSED
+    if (state.isPaused()
         || clock.millis() < retryTime
         || shipmentCount >= (failureCount > 0 ? 1 : MAX_SHIPMENT_COUNT)) {
       return null;
@@ -392,7 +392,7 @@ final class TenantShipper {
 
   /** Returns the queue's size and growth; empty for a paused tenant, which awaits no link time. */
   synchronized Optional<AgentLinkReport.TenantLoad> findLoad() {
-    if (state.mode() == SpoolState.Mode.PAUSED) {
+    if (state.isPaused()) {
       return Optional.empty();
     }
     return Optional.of(

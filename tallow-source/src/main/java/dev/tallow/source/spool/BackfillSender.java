@@ -95,7 +95,7 @@ public final class BackfillSender {
   private void sendPart(TenantQueue queue, BackfillRemote.Part part)
       throws IOException, InterruptedException {
     ObjectRef object = part.object();
-    if (queue.getState().mode() == SpoolState.Mode.PAUSED) {
+    if (queue.getState().isPaused()) {
       return;
     }
     Optional<byte[]> content = readIntactPart(queue, object);

@@ -350,4 +350,9 @@ final class BufferedQueue implements TenantSpool {
   public void setMode(SpoolState.Mode mode) throws IOException {
     queue.setMode(mode);
   }
+
+  @Override
+  public void recordAnsweredGenerations(Map<String, Integer> generations) throws IOException {
+    queue.recordAnsweredGenerations(generations);
+  }
 }

@@ -5,6 +5,7 @@ import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a namespace's commit log at the source. {@link SpoolMachine} applies it. */
@@ -28,7 +29,11 @@ public sealed interface SpoolChange {
   /** Replaces the backfill inside the range of {@code backfill}; a finished one only removes. */
   record PutBackfill(Backfill backfill) implements SpoolChange {}
 
-  record SetMode(SpoolState.Mode mode) implements SpoolChange {}
+  /** Sets {@link SpoolState#mode} and {@link SpoolState#pauseSuspended}. */
+  record SetMode(SpoolState.Mode mode, boolean pauseSuspended) implements SpoolChange {}
+
+  /** Replaces {@link SpoolState#answeredGenerations}. */
+  record SetAnsweredGenerations(Map<String, Integer> generations) implements SpoolChange {}
 
   record AddEvent(Event event) implements SpoolChange {}
 

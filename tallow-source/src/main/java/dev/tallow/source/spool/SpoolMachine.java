@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
@@ -63,6 +64,8 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
     long partEpoch = state.partEpoch();
     OpenGap openGap = state.openGap();
     List<Backfill> backfills = state.backfills();
+    boolean pauseSuspended = state.pauseSuspended();
+    Map<String, Integer> answeredGenerations = state.answeredGenerations();
     if (change instanceof SpoolChange.Register register) {
       Preconditions.checkState(tenant == null, "tenant %s is already registered", tenant);
       tenant = register.tenant();
@@ -73,9 +76,13 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
       sealedTo = append.segment().to();
       openGap = OpenGap.findAfter(openGap, append.segment());
       if (append.segment().dropsNamespace()) {
-        // A pause keeps the queued log unsent until the next tenant of this name registers.
+        // A pause keeps the queued log unsent until an operator ends it.
         tenant = null;
-        mode = mode.isProtected() ? mode : SpoolState.Mode.ACTIVE;
+        mode =
+            mode == SpoolState.Mode.PAUSED || pauseSuspended
+                ? SpoolState.Mode.PAUSED
+                : SpoolState.Mode.ACTIVE;
+        pauseSuspended = false;
         eviction = null;
       }
     } else if (change instanceof SpoolChange.Replace replace) {
@@ -91,6 +98,9 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
       backfills = putBackfill(backfills, put.backfill());
     } else if (change instanceof SpoolChange.SetMode set) {
       mode = set.mode();
+      pauseSuspended = set.pauseSuspended();
+    } else if (change instanceof SpoolChange.SetAnsweredGenerations set) {
+      answeredGenerations = set.generations();
     } else if (change instanceof SpoolChange.AddEvent add) {
       events = Events.append(events, add.event());
     } else {
@@ -109,7 +119,9 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
         partEpoch,
         lastIncarnation,
         openGap,
-        backfills);
+        backfills,
+        pauseSuspended,
+        answeredGenerations);
   }
 
   private static List<SpoolState.Queued> appendSegment(SpoolState state, Segment segment) {

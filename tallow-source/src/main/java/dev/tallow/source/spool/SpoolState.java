@@ -5,6 +5,7 @@ import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * @param lastIncarnation of the newest tenant id, which a later one must exceed
  * @param openGap set while the log ends with a gap
  * @param backfills of queued and of released net segments, oldest first
+ * @param pauseSuspended whether the mode is {@link Mode#EXCLUDED}, and was a pause before that
+ * @param answeredGenerations by the ids of the newest fulls, the last generation of snapshots that
+ *     a server accepted, or {@link Integer#MAX_VALUE} once the full is stored
  */
 public record SpoolState(
     @Nullable TenantId tenant,
@@ -34,13 +38,29 @@ public record SpoolState(
     long partEpoch,
     long lastIncarnation,
     @Nullable OpenGap openGap,
-    List<Backfill> backfills) {
+    List<Backfill> backfills,
+    boolean pauseSuspended,
+    Map<String, Integer> answeredGenerations) {
   public static final SpoolState EMPTY =
-      new SpoolState(null, Mode.ACTIVE, 0, 0, List.of(), null, List.of(), 0, 0, null, List.of());
+      new SpoolState(
+          null,
+          Mode.ACTIVE,
+          0,
+          0,
+          List.of(),
+          null,
+          List.of(),
+          0,
+          0,
+          null,
+          List.of(),
+          false,
+          Map.of());
 
-  /** A checkpoint may lack {@code backfills}. */
+  /** A checkpoint may lack {@code backfills} and the components after it. */
   public SpoolState {
     backfills = Objects.requireNonNullElse(backfills, List.of());
+    answeredGenerations = Objects.requireNonNullElse(answeredGenerations, Map.of());
   }
 
   /** What the operator asked for. */
@@ -65,6 +85,16 @@ public record SpoolState(
    * @param mergeLevel how many times its content was encoded again
    */
   public record Queued(TenantId tenant, Segment segment, int mergeLevel) {}
+
+  /** Whether a pause keeps the queue unsent. The gap of an exclusion is sent despite one. */
+  public boolean isPaused() {
+    return mode == Mode.PAUSED || (pauseSuspended && hasPredecessorLog());
+  }
+
+  /** Whether the queue has log of a dropped namespace. */
+  boolean hasPredecessorLog() {
+    return !queue.isEmpty() && !queue.get(0).tenant().equals(tenant);
+  }
 
   /** Whether new log is useless because no chain can use it. */
   public boolean isDiscarding() {

@@ -16,10 +16,12 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -28,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One namespace's directory in the spool: its commit log and its parts. */
 public final class TenantQueue implements TenantSpool {
+  private static final int MAX_RECORDED_FULL_COUNT = 64;
+
   private final String name;
   private final FactStore<String, Watermark> watermarks;
   private final FactAdvancedLog<String, SpoolState, SpoolChange> log;
@@ -102,11 +106,7 @@ public final class TenantQueue implements TenantSpool {
               recordedIncarnation.orElse(0) > state.lastIncarnation()
                   ? recordedIncarnation.getAsLong()
                   : Longs.max(clock.millis(), state.sealedTo(), state.lastIncarnation() + 1);
-          SpoolChange register = new SpoolChange.Register(new TenantId(name, incarnation));
-          // A mode that was set after a drop belongs to the dropped tenant.
-          return state.lastIncarnation() == 0 || state.mode() == SpoolState.Mode.ACTIVE
-              ? List.of(register)
-              : List.of(register, new SpoolChange.SetMode(SpoolState.Mode.ACTIVE));
+          return Registrations.listChanges(state, new TenantId(name, incarnation), clock.millis());
         });
   }
 
@@ -119,7 +119,7 @@ public final class TenantQueue implements TenantSpool {
           List<SpoolChange> changes = new ArrayList<>();
           long from = state.sealedTo();
           if (state.tenant() == null && state.lastIncarnation() < incarnation && from < time) {
-            changes.add(new SpoolChange.Register(tenant));
+            changes.addAll(Registrations.listChanges(state, tenant, clock.millis()));
             Evictions.listGapSegments(
                     from, time, gap.assignId(clock.millis(), from), namespaceDropped)
                 .forEach(
@@ -419,7 +419,11 @@ public final class TenantQueue implements TenantSpool {
           state -> {
             List<SpoolChange> changes =
                 new ArrayList<>(Evictions.listEvictionChanges(state, gap, clock.millis()));
-            changes.add(new SpoolChange.SetMode(mode));
+            changes.add(
+                new SpoolChange.SetMode(
+                    mode,
+                    mode == SpoolState.Mode.EXCLUDED
+                        && (state.mode() == SpoolState.Mode.PAUSED || state.pauseSuspended())));
             return changes;
           });
       return;
@@ -427,8 +431,11 @@ public final class TenantQueue implements TenantSpool {
     commit(
         state -> {
           List<SpoolChange> changes = new ArrayList<>();
-          if (state.mode() != mode) {
-            changes.add(new SpoolChange.SetMode(mode));
+          if (state.pauseSuspended()) {
+            // The end of an exclusion is no operator's request, and restores the pause.
+            changes.add(new SpoolChange.SetMode(SpoolState.Mode.PAUSED, false));
+          } else if (state.mode() != mode) {
+            changes.add(new SpoolChange.SetMode(mode, false));
             String type = mode == SpoolState.Mode.PAUSED ? "paused" : "resumed";
             changes.add(
                 new SpoolChange.AddEvent(
@@ -447,6 +454,22 @@ public final class TenantQueue implements TenantSpool {
                         Gap.Cause.OPERATOR, "the tenant is protected again and needs a baseline")));
           }
           return changes;
+        });
+  }
+
+  @Override
+  public void recordAnsweredGenerations(Map<String, Integer> generations) throws IOException {
+    commit(
+        state -> {
+          TreeMap<String, Integer> merged = new TreeMap<>(state.answeredGenerations());
+          generations.forEach((id, generation) -> merged.merge(id, generation, Math::max));
+          // The ids of a namespace's fulls sort by their start times.
+          while (merged.size() > MAX_RECORDED_FULL_COUNT) {
+            merged.pollFirstEntry();
+          }
+          return merged.equals(state.answeredGenerations())
+              ? List.of()
+              : List.of(new SpoolChange.SetAnsweredGenerations(merged));
         });
   }
 }

@@ -7,6 +7,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 
@@ -104,4 +105,7 @@ public interface TenantSpool extends PartStore {
   SpoolState admitBaseline() throws IOException;
 
   void setMode(SpoolState.Mode mode) throws IOException;
+
+  /** Raises {@link SpoolState#answeredGenerations} to {@code generations}. */
+  void recordAnsweredGenerations(Map<String, Integer> generations) throws IOException;
 }

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant's mode or id changes, and a copy from before that replaces the spool. */
 @ExtendWith(SimulationLogging.class)
@@ -88,9 +87,6 @@ class SpoolSwapScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the queue has one mode, which the exclusion replaces",
-      withExceptions = AssertionError.class)
   void pauseOutlastsADropDuringAnExclusion() throws IOException {
     AtomicReference<TenantSpool> queue = new AtomicReference<>();
     Simulation.run(
@@ -107,9 +103,6 @@ class SpoolSwapScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "tenants of one name share a queue, whose mode a registration resets",
-      withExceptions = AssertionError.class)
   void pauseOutlastsANewNamespaceWithTheSameName() throws IOException {
     AtomicReference<Simulation> finished = new AtomicReference<>();
     AtomicReference<TenantId> pausedTenant = new AtomicReference<>();
