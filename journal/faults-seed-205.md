@@ -32,7 +32,7 @@ The dev cluster and the campaign keep HBase's default, because a shorter pause w
 Two runs of 2,000 seeds, on different commits, had five failures. Three were bugs: [reordered writes](bug-lost-id-gap-reorders-writes.md), [a stall](bug-older-spool-stalls-recreated-namespace.md) and [an unrecorded cut](bug-rollback-after-commit-loses-cut-record.md). A third run, with the fixes and an exemption for the case below, had none.
 
 In seeds 1470 and 1810, a replaced repository lacked a backfill part and no later log, so neither site could tell which store had lost it. The gap named both, under the cause `capture_loss`.
-The runbook promises `repository_loss`, so a reviewer (a model) rejected the exemption, and the wrong cause is open. `ExactRestoreJobs` accepts a failed job only if it started before the swap.
+The runbook promises `repository_loss`, so a reviewer (a model) rejected the exemption, and the wrong cause [was fixed](bug-lost-backfill-blames-capture.md). `ExactRestoreJobs` accepts a failed job only if it started before the swap.
 
 ## Catch-up with counters
 

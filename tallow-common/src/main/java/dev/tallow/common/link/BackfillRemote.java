@@ -5,6 +5,7 @@ import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.TenantId;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The remote site's side of backfill, as an agent sees it. Every request is idempotent, and an
@@ -17,8 +18,19 @@ public interface BackfillRemote {
   /**
    * The source has no backfill for the log up to {@code time}; what is missing is lost to {@code
    * loss}.
+   *
+   * @param sentChecksums of the parts that were confirmed last; only an older repository awaits one
    */
-  record Watermark(TenantId tenant, long time, Gap loss) {}
+  record Watermark(TenantId tenant, long time, Gap loss, List<Long> sentChecksums) {
+    /** An agent before format version 4 omits {@code sentChecksums}. */
+    public Watermark {
+      sentChecksums = Objects.requireNonNullElse(sentChecksums, List.of());
+    }
+
+    public Watermark(TenantId tenant, long time, Gap loss) {
+      this(tenant, time, loss, List.of());
+    }
+  }
 
   boolean isUp();
 

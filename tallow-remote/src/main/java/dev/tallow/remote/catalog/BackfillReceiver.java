@@ -89,10 +89,16 @@ public final class BackfillReceiver {
 
   private static void recordLoss(
       CatalogUpdate update, BackfillRemote.Watermark watermark, List<TenantId> tenants) {
+    boolean awaitsSentPart =
+        update.getState().log().stream()
+            .map(Segment::superseded)
+            .filter(Objects::nonNull)
+            .flatMap(superseded -> superseded.parts().stream())
+            .anyMatch(part -> watermark.sentChecksums().contains(part.checksum()));
     for (Segment segment : update.getState().log()) {
       if (segment.isPending() && segment.to() <= watermark.time()) {
         Gap gap =
-            resolveLoss(update.getState(), segment, watermark, tenants)
+            resolveLoss(update.getState(), segment, watermark, tenants, awaitsSentPart)
                 .assignId(update.getTime(), segment.from());
         Superseded lost = Objects.requireNonNull(segment.superseded()).withLoss(gap);
         update.replaceLog(List.of(segment), List.of(segment.withSuperseded(lost)));
@@ -102,12 +108,16 @@ public final class BackfillReceiver {
     }
   }
 
-  /** The source cannot tell an older spool from an older repository, which also lacks later log. */
+  /**
+   * The source cannot tell an older spool from an older repository, which lacks later log or awaits
+   * a part that it had confirmed.
+   */
   private static Gap resolveLoss(
       CatalogState state,
       Segment segment,
       BackfillRemote.Watermark watermark,
-      List<TenantId> tenants) {
+      List<TenantId> tenants,
+      boolean awaitsSentPart) {
     TenantId tenant = watermark.tenant();
     // The watermark continues through the log of the namespace's later ids.
     boolean isNewestId =
@@ -118,7 +128,8 @@ public final class BackfillReceiver {
             || state.listSegments(segment.to(), state.logEnd()).stream()
                 .map(Segment::gap)
                 .anyMatch(gap -> gap != null && gap.cause() == Gap.Cause.REPOSITORY_LOSS);
-    return watermark.loss().cause() == Gap.Cause.CAPTURE_LOSS && lacksConfirmedLog
+    return watermark.loss().cause() == Gap.Cause.CAPTURE_LOSS
+            && (lacksConfirmedLog || awaitsSentPart)
         ? new Gap(Gap.Cause.REPOSITORY_LOSS, watermark.loss().message())
         : watermark.loss();
   }

@@ -53,6 +53,15 @@ final class RepositoryFixture {
     catalog = repository.open(TENANT);
   }
 
+  /** The newer of the two fulls is a minute old. */
+  static RepositoryFixture createWithTwoFulls(Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    fixture.completeFull();
+    fixture.time.addAndGet(60_000);
+    return fixture;
+  }
+
   /** Advances the clock by a second, and appends a segment with one row for that second. */
   long appendRow() throws IOException {
     long to = time.addAndGet(1_000);

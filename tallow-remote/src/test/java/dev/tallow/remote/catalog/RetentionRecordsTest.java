@@ -21,11 +21,7 @@ class RetentionRecordsTest {
   @TempDir Path directory;
 
   private RepositoryFixture createCopy(String name) throws IOException {
-    RepositoryFixture copy = new RepositoryFixture(directory.resolve(name));
-    copy.completeFull();
-    copy.completeFull();
-    copy.time.addAndGet(60_000);
-    return copy;
+    return RepositoryFixture.createWithTwoFulls(directory.resolve(name));
   }
 
   private Repository openServer(RepositoryFixture copy) {

@@ -18,6 +18,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Sends the superseded puts of the net segments that the remote site has confirmed, oldest first,
@@ -127,7 +128,11 @@ public final class BackfillSender {
             backfill ->
                 backfill.withParts(
                     backfill.parts().stream().filter(part -> !part.equals(sent)).toList()))
-        .<SpoolChange>map(SpoolChange.PutBackfill::new)
+        .<SpoolChange>flatMap(
+            remaining ->
+                Stream.of(
+                    new SpoolChange.PutBackfill(remaining),
+                    new SpoolChange.ConfirmBackfillPart(sent.checksum())))
         .toList();
   }
 
@@ -139,8 +144,10 @@ public final class BackfillSender {
   public void sendWatermarks(Ownership ownership) throws IOException, InterruptedException {
     for (TenantId tenant : remote.listPendingTenants()) {
       if (ownership.owns(tenant.name())) {
-        long watermark = spool.open(tenant.name()).refresh().getBackfilledTo();
-        remote.sendWatermark(new BackfillRemote.Watermark(tenant, watermark, UNRECORDED_LOSS));
+        SpoolState state = spool.open(tenant.name()).refresh();
+        remote.sendWatermark(
+            new BackfillRemote.Watermark(
+                tenant, state.getBackfilledTo(), UNRECORDED_LOSS, state.sentBackfillChecksums()));
       }
     }
   }

@@ -29,6 +29,9 @@ public sealed interface SpoolChange {
   /** Replaces the backfill inside the range of {@code backfill}; a finished one only removes. */
   record PutBackfill(Backfill backfill) implements SpoolChange {}
 
+  /** The remote site has confirmed the backfill part with {@code checksum}. */
+  record ConfirmBackfillPart(long checksum) implements SpoolChange {}
+
   /** Sets {@link SpoolState#mode} and {@link SpoolState#pauseSuspended}. */
   record SetMode(SpoolState.Mode mode, boolean pauseSuspended) implements SpoolChange {}
 

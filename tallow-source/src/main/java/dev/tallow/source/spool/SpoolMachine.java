@@ -24,6 +24,9 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
   /** More than all stored copies of an event, or of the metadata of a segment or a part. */
   private static final int LOG_BYTES_PER_RECORD = 1 << 10;
 
+  /** Exceeds the parts in flight, so a repository that lacks any sent part lacks one of these. */
+  private static final int MAX_SENT_CHECKSUM_COUNT = 4 * BackfillSender.STREAM_COUNT;
+
   private SpoolMachine() {}
 
   /** Operations count against the cap only while they are queued, so their copies must not stay. */
@@ -66,6 +69,7 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
     List<Backfill> backfills = state.backfills();
     boolean pauseSuspended = state.pauseSuspended();
     Map<String, Integer> answeredGenerations = state.answeredGenerations();
+    List<Long> sentChecksums = state.sentBackfillChecksums();
     if (change instanceof SpoolChange.Register register) {
       Preconditions.checkState(tenant == null, "tenant %s is already registered", tenant);
       tenant = register.tenant();
@@ -96,6 +100,11 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
       openGap = openGap == null ? null : openGap.withAdmission(admit.time());
     } else if (change instanceof SpoolChange.PutBackfill put) {
       backfills = putBackfill(backfills, put.backfill());
+    } else if (change instanceof SpoolChange.ConfirmBackfillPart confirm) {
+      sentChecksums =
+          Stream.concat(Stream.of(confirm.checksum()), sentChecksums.stream())
+              .limit(MAX_SENT_CHECKSUM_COUNT)
+              .toList();
     } else if (change instanceof SpoolChange.SetMode set) {
       mode = set.mode();
       pauseSuspended = set.pauseSuspended();
@@ -121,7 +130,8 @@ final class SpoolMachine implements CommitLog.StateMachine<SpoolState, SpoolChan
         openGap,
         backfills,
         pauseSuspended,
-        answeredGenerations);
+        answeredGenerations,
+        sentChecksums);
   }
 
   private static List<SpoolState.Queued> appendSegment(SpoolState state, Segment segment) {

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param pauseSuspended whether the mode is {@link Mode#EXCLUDED}, and was a pause before that
  * @param answeredGenerations by the ids of the newest fulls, the last generation of snapshots that
  *     a server accepted, or {@link Integer#MAX_VALUE} once the full is stored
+ * @param sentBackfillChecksums of the backfill parts that the remote site confirmed last
  */
 public record SpoolState(
     @Nullable TenantId tenant,
@@ -40,7 +41,8 @@ public record SpoolState(
     @Nullable OpenGap openGap,
     List<Backfill> backfills,
     boolean pauseSuspended,
-    Map<String, Integer> answeredGenerations) {
+    Map<String, Integer> answeredGenerations,
+    List<Long> sentBackfillChecksums) {
   public static final SpoolState EMPTY =
       new SpoolState(
           null,
@@ -55,12 +57,14 @@ public record SpoolState(
           null,
           List.of(),
           false,
-          Map.of());
+          Map.of(),
+          List.of());
 
   /** A checkpoint may lack {@code backfills} and the components after it. */
   public SpoolState {
     backfills = Objects.requireNonNullElse(backfills, List.of());
     answeredGenerations = Objects.requireNonNullElse(answeredGenerations, Map.of());
+    sentBackfillChecksums = Objects.requireNonNullElse(sentBackfillChecksums, List.of());
   }
 
   /** What the operator asked for. */

@@ -2,6 +2,7 @@ package dev.tallow.source.spool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.BackfillRemote;
 import dev.tallow.common.link.LinkDownException;
@@ -171,6 +172,30 @@ class BacklogDividerTest {
     new BackfillSender(newOwner, remote, Runnable::run).sendWatermarks(new SingleMember());
 
     assertThat(remote.times()).containsExactly(divided.backfills().get(0).from());
+  }
+
+  @Test
+  void watermarkNamesThePartsThatTheRemoteSiteHasConfirmed() throws Exception {
+    sealPuts(20, 2);
+    SpoolState divided = mergeQueue();
+    queue.release(divided.tenant(), divided.sealedTo());
+    List<Long> checksums = new ArrayList<>();
+    BackfillRemote remote =
+        Reflection.newProxy(
+            BackfillRemote.class,
+            (proxy, method, arguments) ->
+                switch (method.getName()) {
+                  case "listPendingTenants" -> List.of(divided.tenant());
+                  case "sendWatermark" ->
+                      checksums.addAll(((BackfillRemote.Watermark) arguments[0]).sentChecksums());
+                  default -> true;
+                });
+    new BackfillSender(spool, remote, Runnable::run).sendParts(TENANT);
+    CappedSpool newOwner = new CappedSpool(Storages.open(store), settings, clock);
+
+    new BackfillSender(newOwner, remote, Runnable::run).sendWatermarks(new SingleMember());
+
+    assertThat(checksums).contains(divided.backfills().get(0).parts().get(0).checksum());
   }
 
   private record WatermarkRecorder(TenantId tenant, List<Long> times) implements BackfillRemote {

@@ -39,7 +39,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CappedSpoolTest {
@@ -380,11 +380,17 @@ class CappedSpoolTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"REMOVED", "PAUSED"})
-  void recreatedNamespaceDoesNotInheritAModeThatWasSetAfterTheDrop(SpoolState.Mode mode)
-      throws IOException {
+  @CsvSource({
+    "REMOVED, false, ACTIVE",
+    "REMOVED, true, ACTIVE",
+    "PAUSED, true, ACTIVE",
+    "PAUSED, false, PAUSED"
+  })
+  void recreatedNamespaceInheritsOnlyAPauseThatKeepsTheDropUnsent(
+      SpoolState.Mode mode, boolean isDropSent, SpoolState.Mode expectedMode) throws IOException {
     TenantSpool queue = spool.open("acme");
-    long from = queue.register().sealedTo();
+    TenantId tenant = queue.register().tenant();
+    long from = queue.getState().sealedTo();
     long to = time.addAndGet(10);
     queue.append(
         new Segment(
@@ -393,11 +399,14 @@ class CappedSpoolTest {
             List.of(),
             List.of(new TimedOperation(to, new Operation.DropNamespace())),
             null));
+    if (isDropSent) {
+      queue.release(tenant, to);
+    }
     queue.setMode(mode);
     seal(queue);
 
     SpoolState state = newAgent().open("acme").refresh();
-    assertThat(state.mode()).isEqualTo(SpoolState.Mode.ACTIVE);
+    assertThat(state.mode()).isEqualTo(expectedMode);
     assertThat(state.getRetainedBytes()).isPositive();
   }
 
