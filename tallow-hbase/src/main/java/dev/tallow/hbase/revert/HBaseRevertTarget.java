@@ -68,6 +68,9 @@ public final class HBaseRevertTarget implements RevertTarget {
   /** Marks a table whose READONLY the revert has cleared, and sets again at its end. */
   private static final String SUSPENDED_READ_ONLY_KEY = "tallow.revert.readonly";
 
+  /** Marks a table that a revert has created, and that still lacks its quotas and grants. */
+  private static final String CREATED_KEY = "tallow.revert.created";
+
   private final HBaseSite site;
   private final TableName name;
   private final ReturnBudget budget;
@@ -128,7 +131,10 @@ public final class HBaseRevertTarget implements RevertTarget {
                 SchemaConverter.toHBase(schema, name), TableAdapter.Purpose.SOURCE_SERVING);
     try (Admin admin = site.getConnection().getAdmin()) {
       if (!admin.tableExists(name)) {
-        new TableLoader(site).createTable(earlier, splitKeys);
+        new TableLoader(site)
+            .createTable(
+                TableDescriptorBuilder.newBuilder(earlier).setValue(CREATED_KEY, "true").build(),
+                splitKeys);
       }
       TableDescriptor current = admin.getDescriptor(name);
       TableDescriptorBuilder builder = TableDescriptorBuilder.newBuilder(current);
@@ -149,31 +155,39 @@ public final class HBaseRevertTarget implements RevertTarget {
   }
 
   @Override
-  public List<String> finishTable() throws IOException {
+  public List<String> finishTable(NamespaceSettings settings) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       TableDescriptor current = admin.getDescriptor(name);
+      List<String> warnings = new ArrayList<>(TableAdapter.listWarnings(current));
+      TableDescriptorBuilder builder = TableDescriptorBuilder.newBuilder(current);
       if (current.getValue(SUSPENDED_READ_ONLY_KEY) != null) {
-        admin.modifyTable(
-            TableDescriptorBuilder.newBuilder(current)
-                .setReadOnly(true)
-                .removeValue(SUSPENDED_READ_ONLY_KEY)
-                .build());
+        builder.setReadOnly(true).removeValue(SUSPENDED_READ_ONLY_KEY);
       }
-      return TableAdapter.listWarnings(current);
+      boolean created = current.getValue(CREATED_KEY) != null;
+      if (created) {
+        warnings.addAll(applyQuotasAndGrants(admin, settings));
+        builder.removeValue(CREATED_KEY);
+      }
+      if (!builder.build().equals(current)) {
+        admin.modifyTable(builder.build());
+      }
+      if (created) {
+        // The alter has granted the table to its OWNER again.
+        applyQuotasAndGrants(admin, settings);
+      }
+      return warnings;
     }
   }
 
-  @Override
-  public List<String> applyQuotasAndGrants(NamespaceSettings settings) throws IOException {
+  private List<String> applyQuotasAndGrants(Admin admin, NamespaceSettings settings)
+      throws IOException {
     String table = name.getQualifierAsString();
-    try (Admin admin = site.getConnection().getAdmin()) {
-      OwnerGrants.revokeGrant(admin, name);
-      return NamespaceSettingsConverter.applyQuotasAndGrants(
-          admin,
-          settings,
-          new NamespaceSettingsConverter.Target(
-              name.getNamespaceAsString(), Map.of(table, table), false));
-    }
+    OwnerGrants.revokeGrant(admin, name);
+    return NamespaceSettingsConverter.applyQuotasAndGrants(
+        admin,
+        settings,
+        new NamespaceSettingsConverter.Target(
+            name.getNamespaceAsString(), Map.of(table, table), false));
   }
 
   @Override

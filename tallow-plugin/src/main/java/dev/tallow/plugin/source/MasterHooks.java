@@ -284,6 +284,16 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
     runHook(table, () -> getJournal().recordAlter(getModifyIntent(table), previous, current));
   }
 
+  /** HBase grants the table to its owner, or else to the caller, in this hook. */
+  @Override
+  public void postModifyTable(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      TableName table,
+      TableDescriptor previous,
+      TableDescriptor current) {
+    redefineGrants(table);
+  }
+
   @Override
   public void preTruncateRegionAction(
       ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {

@@ -75,10 +75,7 @@ final class RevertAttempt {
       }
       if (revertRows(state, table, range)) {
         if (changesSchema) {
-          warnings.addAll(target.finishTable());
-          if (range.dropsTable()) {
-            warnings.addAll(target.applyQuotasAndGrants(image.getSettings()));
-          }
+          warnings.addAll(target.finishTable(image.getSettings()));
         }
         RevertJob complete =
             new RevertJob(

@@ -39,11 +39,11 @@ public interface RevertTarget {
   void prepareTable(TableSchema schema, List<byte[]> splitKeys, Set<byte[]> families)
       throws IOException;
 
-  /** Undoes what {@link #prepareTable} changed only for the revert's writes; returns warnings. */
-  List<String> finishTable() throws IOException;
-
-  /** Gives the table its quotas and grants in {@code settings}; returns warnings. */
-  List<String> applyQuotasAndGrants(NamespaceSettings settings) throws IOException;
+  /**
+   * Undoes what {@link #prepareTable} changed only for the revert's writes. A table that it created
+   * gets its quotas and grants in {@code settings}, once. Returns warnings.
+   */
+  List<String> finishTable(NamespaceSettings settings) throws IOException;
 
   /** Reads the changed columns of {@code rows}, which are in ascending order. */
   List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema) throws IOException;

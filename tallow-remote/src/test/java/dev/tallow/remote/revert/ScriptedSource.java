@@ -151,12 +151,7 @@ final class ScriptedSource implements RevertTarget {
   }
 
   @Override
-  public List<String> finishTable() {
-    return List.of();
-  }
-
-  @Override
-  public List<String> applyQuotasAndGrants(NamespaceSettings settings) {
+  public List<String> finishTable(NamespaceSettings settings) {
     return List.of();
   }
 

@@ -38,7 +38,6 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
-import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.CompactionState;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -50,7 +49,6 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.io.compress.Compression.Algorithm;
 import org.apache.hadoop.hbase.io.encoding.DataBlockEncoding;
 import org.apache.hadoop.hbase.security.access.AccessController;
-import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
 import org.apache.hadoop.hbase.security.access.Permission;
 import org.apache.hadoop.hbase.security.access.UserPermission;
 import org.apache.hadoop.hbase.util.Bytes;
@@ -67,7 +65,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * that may re-baseline other tenants run last.
  */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
-class SourceScenarioIT extends RestoreScenarioBase {
+class SourceScenarioIT extends GrantCases {
   private static final String AGENT = "source-agent-1";
   private static final String SECOND_SERVER = "source-regionserver-2";
   private static final String MASTER = "source-master-1";
@@ -474,20 +472,9 @@ class SourceScenarioIT extends RestoreScenarioBase {
     return server;
   }
 
-  private static UserPermission createGrant(String user, Permission.Builder scope) {
-    return new UserPermission(user, scope.withActions(Permission.Action.READ).build());
-  }
-
-  private static List<UserPermission> listGrants(String namespace) throws IOException {
-    try (Admin remote = client.getSite().getConnection().getAdmin()) {
-      List<UserPermission> grants =
-          new ArrayList<>(
-              remote.getUserPermissions(GetUserPermissionsRequest.newBuilder(namespace).build()));
-      grants.addAll(
-          remote.getUserPermissions(
-              GetUserPermissionsRequest.newBuilder(TableName.valueOf(namespace, "t")).build()));
-      return grants;
-    }
+  @Override
+  ClusterFixture getFixture() {
+    return FIXTURE;
   }
 
   private static Path getControlPath(String name) {
