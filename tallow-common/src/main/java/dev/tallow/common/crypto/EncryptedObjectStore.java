@@ -1,5 +1,6 @@
 package dev.tallow.common.crypto;
 
+import java.util.Optional;
 import dev.tallow.common.log.ObjectCommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
@@ -86,6 +87,16 @@ public final class EncryptedObjectStore implements ObjectStore {
   @Override
   public void deleteObject(String name) throws IOException {
     store.deleteObject(name);
+  }
+
+  @Override
+  public Optional<String> createTrashDirectory() throws IOException {
+    return store.createTrashDirectory();
+  }
+
+  @Override
+  public void deleteObject(String name, String trashDirectory) throws IOException {
+    store.deleteObject(name, trashDirectory);
   }
 
   @Override

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  * of the history before it. A deletion instead could remove a valid commit that reused its name. A
  * checkpoint names the commit at its version, so a stray one is recognized too, and ignored.
  *
- * <p>A writer that trims across a rollback deletes objects of the older state (see {@link
+ * <p>A writer that trims across a rollback can delete objects of the older state (see {@link
  * LogTrimmer}). Any process that has applied a commit after such a hole, including this writer,
  * repairs the log with a checkpoint of that commit's state.
  *

@@ -1,5 +1,6 @@
 package dev.tallow.common.log;
 
+import java.util.Optional;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.CorruptObjectException;
@@ -84,6 +85,16 @@ public final class RedundantLogStore implements ObjectStore {
   @Override
   public void deleteObject(String name) throws IOException {
     store.deleteObject(name);
+  }
+
+  @Override
+  public Optional<String> createTrashDirectory() throws IOException {
+    return store.createTrashDirectory();
+  }
+
+  @Override
+  public void deleteObject(String name, String trashDirectory) throws IOException {
+    store.deleteObject(name, trashDirectory);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallow.common.objectstore;
 
+import java.util.Optional;
 import java.io.EOFException;
 import java.io.File;
 import java.io.FileNotFoundException;
@@ -174,6 +175,25 @@ public final class FileObjectStore extends StagedObjectStore {
   public void delete(String name) throws IOException {
     deleteRecursively(resolve(name));
     mountPoint.requireMounted();
+  }
+
+  @Override
+  public Optional<String> createTrashDirectory() throws IOException {
+    String name = newStagingName();
+    createParent(resolve(name));
+    Files.createDirectory(resolve(name));
+    return Optional.of(name);
+  }
+
+  @Override
+  public void deleteObject(String name, String trashDirectory) throws IOException {
+    Path source = resolve(name);
+    try {
+      Files.move(
+          source, resolve(trashDirectory).resolve(source.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException e) {
+      mountPoint.requireMounted();
+    }
   }
 
   private static void deleteRecursively(Path path) throws IOException {

@@ -1,5 +1,6 @@
 package dev.tallow.common.objectstore;
 
+import java.util.Optional;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -56,6 +57,16 @@ public final class LongNameStore implements ObjectStore {
   @Override
   public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
     return delegate.readUpTo(encodeName(name), offset, maxLength);
+  }
+
+  @Override
+  public Optional<String> createTrashDirectory() throws IOException {
+    return delegate.createTrashDirectory();
+  }
+
+  @Override
+  public void deleteObject(String name, String trashDirectory) throws IOException {
+    delegate.deleteObject(encodeName(name), trashDirectory);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tallow.common.store;
 
+import java.util.Optional;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
@@ -74,6 +75,22 @@ public interface ObjectStore {
   /** As {@link #delete}, for a name that is not a directory. */
   default void deleteObject(String name) throws IOException {
     delete(name);
+  }
+
+  /**
+   * Creates an empty directory for {@link #deleteObject(String, String)}, and returns its name.
+   * The caller deletes it. Returns empty if the store has no atomic rename.
+   */
+  default Optional<String> createTrashDirectory() throws IOException {
+    return Optional.empty();
+  }
+
+  /**
+   * Moves an object into {@code trashDirectory}. Does nothing if either is missing, so it cannot
+   * affect a copy of the store from before {@link #createTrashDirectory}.
+   */
+  default void deleteObject(String name, String trashDirectory) throws IOException {
+    throw new UnsupportedOperationException(getClass().getName() + " has no trash directories");
   }
 
   /** A child of a directory; {@code name} is the last path component. */

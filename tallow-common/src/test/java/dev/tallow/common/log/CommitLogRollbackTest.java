@@ -1,5 +1,7 @@
 package dev.tallow.common.log;
 
+import dev.tallow.common.objectstore.StagedObjectStore;
+import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -321,9 +323,36 @@ class CommitLogRollbackTest extends CommitLogTestBase {
     assertThat(readTables()).containsExactly("kept", "resumed");
   }
 
+  /** No process has a later commit in memory, because the writer dies after its deletion. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 8, 10})
+  void lateDeletionOnAFileSystemLeavesTheOlderCopyWhole(int callNumber) throws IOException {
+    appendMany("kept", 20);
+    Task rollback = copyLog();
+    appendMany("lost", 11);
+    AtomicLong callCount = new AtomicLong();
+    ObjectStore dying =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (!method.getName().equals("deleteObject") || callCount.incrementAndGet() != callNumber) {
+                return method.invoke(store, arguments);
+              }
+              store.delete(StagedObjectStore.STAGING_DIRECTORY);
+              rollback.run();
+              method.invoke(store, arguments);
+              throw new IOException("the writer died");
+            });
+
+    append(openLog(dying), "trimming");
+
+    assertThat(callCount).hasValue(callNumber);
+    assertThat(readTables()).hasSize(20);
+  }
+
   @Test
   @ExpectedToFail(
-      value = "no other object has the deleted commit's changes",
+      value = "a deletion on S3 is unconditional, and no other object has the commit's changes",
       withExceptions = CorruptObjectException.class)
   void writerThatDiesAfterALateDeletionPreservesTheOlderState() throws IOException {
     appendMany("kept", 20);

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.store;
 
+import java.util.Optional;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.Closer;
@@ -255,6 +256,21 @@ final class HdfsObjectStore extends StagedObjectStore {
   public void delete(String name) throws IOException {
     openFiles.invalidate(name);
     fileSystem.delete(resolve(name), true);
+  }
+
+  @Override
+  public Optional<String> createTrashDirectory() throws IOException {
+    String name = newStagingName();
+    fileSystem.mkdirs(resolve(name));
+    return Optional.of(name);
+  }
+
+  @Override
+  public void deleteObject(String name, String trashDirectory) throws IOException {
+    openFiles.invalidate(name);
+    Path source = resolve(name);
+    // The result is false if the source or the target's directory is missing.
+    fileSystem.rename(source, new Path(resolve(trashDirectory), source.getName()));
   }
 
   private Path resolve(String name) {

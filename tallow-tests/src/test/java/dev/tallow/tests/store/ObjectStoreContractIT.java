@@ -123,6 +123,23 @@ class ObjectStoreContractIT {
     }
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"FILE", "HDFS"})
+  void deletionTakesEffectOnlyWhileItsTrashDirectoryExists(StoreType type) throws IOException {
+    ObjectStore store = openStore(type);
+    store.create("log/deleted", new byte[1]);
+    store.create("log/kept", new byte[1]);
+    String trashDirectory = store.createTrashDirectory().orElseThrow();
+
+    store.deleteObject("log/deleted", trashDirectory);
+    store.deleteObject("log/missing", trashDirectory);
+    store.delete(trashDirectory);
+    store.deleteObject("log/kept", trashDirectory);
+
+    assertThat(store.list("log")).extracting(ObjectStore.Entry::name).containsExactly("kept");
+    assertThat(store.list(".staging")).isEmpty();
+  }
+
   private static boolean create(ObjectStore store, String name, int writer) {
     try {
       return store.create(name, new byte[] {(byte) writer});
