@@ -147,6 +147,6 @@ public final class AgentApi {
         tenant,
         action,
         dryRun,
-        isRebaseline || action == TenantChange.Action.REMOVE ? state.getRetainedBytes() : 0);
+        isRebaseline || action == TenantChange.Action.REMOVE ? state.getDiscardableBytes() : 0);
   }
 }

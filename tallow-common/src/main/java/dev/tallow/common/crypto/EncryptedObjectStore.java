@@ -1,11 +1,11 @@
 package dev.tallow.common.crypto;
 
-import java.util.Optional;
 import dev.tallow.common.log.ObjectCommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

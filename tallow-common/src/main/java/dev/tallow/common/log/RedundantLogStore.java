@@ -1,6 +1,5 @@
 package dev.tallow.common.log;
 
-import java.util.Optional;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.CorruptObjectException;
@@ -9,6 +8,7 @@ import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -1,6 +1,5 @@
 package dev.tallow.common.objectstore;
 
-import java.util.Optional;
 import java.io.EOFException;
 import java.io.File;
 import java.io.FileNotFoundException;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -190,7 +190,9 @@ public final class FileObjectStore extends StagedObjectStore {
     Path source = resolve(name);
     try {
       Files.move(
-          source, resolve(trashDirectory).resolve(source.getFileName()), StandardCopyOption.ATOMIC_MOVE);
+          source,
+          resolve(trashDirectory).resolve(source.getFileName()),
+          StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException e) {
       mountPoint.requireMounted();
     }

@@ -1,12 +1,12 @@
 package dev.tallow.common.objectstore;
 
-import java.util.Optional;
 import dev.tallow.common.store.ObjectStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 

@@ -1,10 +1,10 @@
 package dev.tallow.common.store;
 
-import java.util.Optional;
 import java.io.EOFException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Immutable named objects with atomic create-if-absent. Names are relative, slash-separated paths.
@@ -78,8 +78,8 @@ public interface ObjectStore {
   }
 
   /**
-   * Creates an empty directory for {@link #deleteObject(String, String)}, and returns its name.
-   * The caller deletes it. Returns empty if the store has no atomic rename.
+   * Creates an empty directory for {@link #deleteObject(String, String)}, and returns its name. The
+   * caller deletes it. Returns empty if the store has no atomic rename.
    */
   default Optional<String> createTrashDirectory() throws IOException {
     return Optional.empty();

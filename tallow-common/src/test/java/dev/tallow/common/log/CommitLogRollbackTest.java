@@ -1,11 +1,11 @@
 package dev.tallow.common.log;
 
-import dev.tallow.common.objectstore.StagedObjectStore;
-import com.google.common.reflect.Reflection;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.objectstore.StagedObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
@@ -335,7 +335,8 @@ class CommitLogRollbackTest extends CommitLogTestBase {
         Reflection.newProxy(
             ObjectStore.class,
             (proxy, method, arguments) -> {
-              if (!method.getName().equals("deleteObject") || callCount.incrementAndGet() != callNumber) {
+              if (!method.getName().equals("deleteObject")
+                  || callCount.incrementAndGet() != callNumber) {
                 return method.invoke(store, arguments);
               }
               store.delete(StagedObjectStore.STAGING_DIRECTORY);

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** Builds the changes that turn a tenant's log into a reported gap. */
 public final class Evictions {
@@ -45,19 +46,54 @@ public final class Evictions {
       // Several threads or agents can find one breach.
       return List.of(new SpoolChange.AdvancePartEpoch());
     }
+    List<SpoolChange> changes =
+        listReplacementChanges(state, tenant -> isEvicted(state, tenant, gap), gap, now);
+    changes.add(new SpoolChange.AdvancePartEpoch());
+    if (state.tenant() != null) {
+      changes.add(new SpoolChange.SetEviction(gap));
+      // An empty queue still yields a gap, and a segment that is being sealed no longer fits.
+      changes.addAll(
+          listAppendChanges(
+              state.tenant(), Segment.ofGap(state.sealedTo(), state.sealedTo() + 1, gap), now));
+    }
+    return changes;
+  }
+
+  /**
+   * As {@link #listEvictionChanges}, for a removed or excluded tenant. Its own gap keeps its cause,
+   * and the log of its predecessors is lost to {@code cause}.
+   */
+  static List<SpoolChange> listUnprotectedEvictionChanges(SpoolState state, Gap cause, long now) {
+    Gap removal = state.eviction();
+    if (removal == null) {
+      return listEvictionChanges(state, cause, now);
+    }
+    List<SpoolChange> changes =
+        listReplacementChanges(
+            state,
+            tenant -> isEvicted(state, tenant, cause) && !isEvicted(state, tenant, removal),
+            cause.assignId(now, state.releasedTo()),
+            now);
+    changes.addAll(listEvictionChanges(state, removal, now));
+    return changes;
+  }
+
+  /** Replaces the backfill and the segments of the ids that {@code selection} accepts by gaps. */
+  private static List<SpoolChange> listReplacementChanges(
+      SpoolState state, Predicate<TenantId> selection, Gap gap, long now) {
     List<SpoolChange> changes = new ArrayList<>();
     boolean freesSpace =
         gap.cause() == Gap.Cause.CAP_BREACH || gap.cause() == Gap.Cause.TENANT_REMOVED;
     for (Backfill backfill : state.backfills()) {
       if (backfill.loss() == null
-          && isEvicted(state, backfill.tenant(), gap)
+          && selection.test(backfill.tenant())
           && (freesSpace || backfill.to() > state.releasedTo())) {
         changes.addAll(backfill.listLossChanges(gap, now));
       }
     }
     Map<TenantId, List<Segment>> segmentsByTenant = new LinkedHashMap<>();
     state.queue().stream()
-        .filter(queued -> isEvicted(state, queued.tenant(), gap))
+        .filter(queued -> selection.test(queued.tenant()))
         .forEach(
             queued ->
                 segmentsByTenant
@@ -72,14 +108,6 @@ public final class Evictions {
             addGapEvent(changes, tenant, replacement, now);
           }
         });
-    changes.add(new SpoolChange.AdvancePartEpoch());
-    if (state.tenant() != null) {
-      changes.add(new SpoolChange.SetEviction(gap));
-      // An empty queue still yields a gap, and a segment that is being sealed no longer fits.
-      changes.addAll(
-          listAppendChanges(
-              state.tenant(), Segment.ofGap(state.sealedTo(), state.sealedTo() + 1, gap), now));
-    }
     return changes;
   }
 

@@ -117,6 +117,20 @@ public record SpoolState(
         + OperationSizes.STORED_COPY_COUNT * OperationSizes.estimateBytes(this);
   }
 
+  /** Returns the retained bytes that a command discards; dropped predecessors keep their log. */
+  public long getDiscardableBytes() {
+    long predecessorBytes =
+        queue.stream()
+                .filter(queued -> !queued.tenant().equals(tenant))
+                .mapToLong(queued -> queued.segment().getStoredBytes())
+                .sum()
+            + backfills.stream()
+                .filter(backfill -> !backfill.tenant().equals(tenant))
+                .mapToLong(Backfill::getStoredBytes)
+                .sum();
+    return getRetainedBytes() - (tenant == null ? 0 : predecessorBytes);
+  }
+
   public long getBackfillBytes() {
     return backfills.stream().mapToLong(Backfill::getStoredBytes).sum();
   }

@@ -17,7 +17,6 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -354,12 +353,9 @@ public final class TenantQueue implements TenantSpool {
   public void evict(Gap gap) throws IOException {
     commitAndDeleteOrphans(
         state ->
-            Evictions.listEvictionChanges(
-                state,
-                !state.mode().isProtected()
-                    ? Objects.requireNonNullElse(state.eviction(), gap)
-                    : gap,
-                clock.millis()));
+            state.mode().isProtected()
+                ? Evictions.listEvictionChanges(state, gap, clock.millis())
+                : Evictions.listUnprotectedEvictionChanges(state, gap, clock.millis()));
   }
 
   @Override

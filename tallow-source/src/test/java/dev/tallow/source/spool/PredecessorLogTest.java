@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** The unsent log of a dropped namespace, while a later one has its name. */
@@ -37,13 +38,7 @@ class PredecessorLogTest {
   @EnumSource(names = {"OPERATOR", "TENANT_REMOVED", "FAILBACK"})
   void requestedEvictionDiscardsOnlyTheLogOfTheCurrentId(Gap.Cause cause, @TempDir Path directory)
       throws IOException {
-    Settings settings = new Settings(Map.of("log.cap", "1GB", "link.bandwidth", "8Mbps"));
-    TenantSpool queue =
-        new CappedSpool(
-                Storages.open(new FileObjectStore(directory)),
-                () -> settings,
-                InstantSource.system())
-            .open("acme");
+    TenantSpool queue = openQueue(directory);
     Gap gap = new Gap(cause, "requested");
     Segment lastWrites = appendSegment(queue, "dropped");
     Segment drop = Evictions.listGapSegments(10, 11, gap, true).get(0);
@@ -56,5 +51,34 @@ class PredecessorLogTest {
     assertThat(log).startsWith(lastWrites, drop);
     assertThat(log.subList(2, log.size())).isNotEmpty().allMatch(segment -> segment.gap() != null);
     assertThat(queue.readPart(lastWrites.parts().get(0), 0, CONTENT.length)).isEqualTo(CONTENT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"REMOVED, CAP_BREACH", "EXCLUDED, CAP_BREACH", "REMOVED, CORRUPTION"})
+  void lossEvictsThePredecessorOfAnUnprotectedTenant(
+      SpoolState.Mode mode, Gap.Cause cause, @TempDir Path directory) throws IOException {
+    TenantSpool queue = openQueue(directory);
+    Gap gap = new Gap(cause, "lost");
+    appendSegment(queue, "dropped");
+    queue.append(Evictions.listGapSegments(10, 11, gap, true).get(0));
+    appendSegment(queue, "current");
+    SpoolState before = queue.getState();
+    assertThat(before.getRetainedBytes() - before.getDiscardableBytes()).isEqualTo(CONTENT.length);
+    queue.setMode(mode);
+
+    queue.evict(gap);
+
+    SpoolState state = queue.refresh();
+    assertThat(state.getQueuedBytes()).isZero();
+    assertThat(state.queue().get(0).segment().gap().cause()).isEqualTo(cause);
+    assertThat(state.queue().get(1).segment().dropsNamespace()).isTrue();
+    assertThat(state.eviction().cause()).isEqualTo(Gap.Cause.TENANT_REMOVED);
+  }
+
+  private static TenantSpool openQueue(Path directory) throws IOException {
+    Settings settings = new Settings(Map.of("log.cap", "1GB", "link.bandwidth", "8Mbps"));
+    return new CappedSpool(
+            Storages.open(new FileObjectStore(directory)), () -> settings, InstantSource.system())
+        .open("acme");
   }
 }
