@@ -56,10 +56,20 @@ public final class LocalFullWriter {
   public Result writeFull(TenantCatalog catalog, String backupId)
       throws IOException, InterruptedException {
     String tenant = catalog.getTenant().name();
+    try {
+      // A cut can wait minutes for HBase, so it holds no permit.
+      CutSource.Cut content = source.takeCut(tenant, catalog.getState().logEnd() + 1);
+      return storeCut(catalog, backupId, content);
+    } finally {
+      source.deleteSnapshots(tenant);
+    }
+  }
+
+  private Result storeCut(TenantCatalog catalog, String backupId, CutSource.Cut content)
+      throws IOException, InterruptedException {
     String directory = catalog.getFullDirectory(backupId);
     permits.acquire();
     try {
-      CutSource.Cut content = source.takeCut(tenant, catalog.getState().logEnd() + 1);
       long cut = content.time();
       List<FullManifest.TableBaseline> tables = new ArrayList<>();
       for (CutSource.Table table : content.tables()) {
@@ -87,7 +97,6 @@ public final class LocalFullWriter {
       return new Result(new Backup.Stored(name, cut, cut), runBytes + manifest.length);
     } finally {
       permits.release();
-      source.deleteSnapshots(tenant);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tallow.server.recovery;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.full.FailbackRemote;
 import dev.tallow.common.full.FullRemote;
+import dev.tallow.common.full.SnapshotSource;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
@@ -11,6 +12,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.snapshot.HBaseCutSource;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.catalog.Backup;
@@ -28,9 +30,11 @@ import dev.tallow.remote.full.FailbackSource;
 import dev.tallow.remote.full.FullProgress;
 import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.remote.full.LocalFullWriter;
+import dev.tallow.remote.full.PromotedFullSlots;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.full.FailoverMethods;
 import dev.tallow.server.ServerContext;
+import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
@@ -43,11 +47,16 @@ public final class BranchService {
   private static final Duration INTERVAL = Duration.ofSeconds(3);
   private static final int THREAD_COUNT = 8;
 
+  /** A full that waits for a slot keeps its thread. */
+  private static final int FULL_THREAD_COUNT = 1_024;
+
   private final ServerContext context;
   private final Branches branches;
   private final CopyRecords records;
   private final CopyReconciler reconciler;
   private final LocalFullWriter fulls;
+  private final PromotedFullSlots fullSlots = new PromotedFullSlots();
+  private final SnapshotSource snapshots;
   private final FailoverDeadlines deadlines;
   private final FullProgressReader fullProgress;
 
@@ -60,6 +69,7 @@ public final class BranchService {
     this.deadlines = new FailoverDeadlines(context.clock());
     this.fullProgress =
         new FullProgressReader(context.storage(), repository, context.settings(), context.clock());
+    this.snapshots = new HBaseSnapshotSource(context.site(), context.settings());
     this.fulls =
         new LocalFullWriter(
             context.storage(),
@@ -102,7 +112,7 @@ public final class BranchService {
     context.stalls().addSource(() -> service.deadlines.listStalls(context.ownership()::owns));
     context.repeatForOwnedTenants("branch", () -> INTERVAL, THREAD_COUNT, service::advancePhase);
     context.repeatForOwnedTenants(
-        "branch-full", () -> INTERVAL, LocalFullWriter.MAX_OPEN_FULLS, service::writeFull);
+        "branch-full", () -> INTERVAL, FULL_THREAD_COUNT, service::admitFull);
   }
 
   /** The source must not lose its quotas or grants because the remote cluster has none. */
@@ -137,6 +147,18 @@ public final class BranchService {
         && reconciler.reconcileCopy(tenant, failover)
         && !failover.getCopy().missing()) {
       branches.maybeStartFull(tenant, context.settings().get());
+    }
+  }
+
+  private void admitFull(TenantId tenant) throws IOException, InterruptedException {
+    CatalogState state = context.catalog().open(tenant).getState();
+    if (state.controls().isActiveBranch() && state.findRunningFull().isPresent()) {
+      Closeable slot = fullSlots.acquireSlot(snapshots.measureTenantBytes(tenant.name()));
+      try (slot) {
+        if (context.ownership().owns(tenant.name())) {
+          writeFull(tenant);
+        }
+      }
     }
   }
 

@@ -165,6 +165,42 @@ class LargeFullTest {
   }
 
   @Test
+  void blockedCutsOfPromotedCopiesAdmitAnotherFull() throws Exception {
+    CountDownLatch blockedStarts = new CountDownLatch(4);
+    CutSource cuts =
+        new CutSource() {
+          @Override
+          public Cut takeCut(String tenant, long minimumTime) throws InterruptedException {
+            if (tenant.equals("acme")) {
+              blockedStarts.countDown();
+              new CountDownLatch(1).await();
+            }
+            return new Cut(minimumTime, NamespaceSettings.DEFAULT, List.of());
+          }
+
+          @Override
+          public void deleteSnapshots(String tenant) {}
+        };
+    var writer =
+        new LocalFullWriter(simulation.repositoryStorage, cuts, () -> new Settings(SETTINGS));
+    TenantCatalog other = simulation.addTenant("other");
+    String otherId = other.startFull(Backup.Reason.OPERATOR, false).id();
+    String blockedId = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    try (TaskRunner tasks = new TaskRunner()) {
+      ExecutorService executor = tasks.newExecutor("full", LocalFullWriter.MAX_OPEN_FULLS);
+      List<Future<?>> blockedFulls = new ArrayList<>();
+      for (int count = 0; count < 4; count++) {
+        blockedFulls.add(executor.submit(() -> writer.writeFull(catalog, blockedId)));
+      }
+      assertThat(blockedStarts.await(1, TimeUnit.MINUTES)).isTrue();
+
+      assertThat(executor.submit(() -> writer.writeFull(other, otherId)))
+          .succeedsWithin(Duration.ofMinutes(1));
+      assertThat(blockedFulls).noneMatch(Future::isDone);
+    }
+  }
+
+  @Test
   void fullOfAPromotedCopyHasIndexes() throws Exception {
     SimulatedSource source = simulation.source;
     CutSource.Table table =
