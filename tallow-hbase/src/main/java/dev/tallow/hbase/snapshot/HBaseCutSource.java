@@ -6,6 +6,7 @@ import dev.tallow.common.full.SnapshotReader;
 import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.RegionProbes;
 import dev.tallow.plugin.standby.CutRequest;
@@ -25,6 +26,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -60,6 +62,9 @@ public final class HBaseCutSource implements CutSource {
   private final Consumer<String> progressListener;
   private final HBaseSnapshotSource snapshots;
 
+  /** The tenants whose last cut failed while their DDL was not delayed. */
+  private final Set<String> failedTenants = ConcurrentHashMap.newKeySet();
+
   /**
    * A table's state apart from the cells of its open regions.
    *
@@ -89,12 +94,30 @@ public final class HBaseCutSource implements CutSource {
     this.snapshots = new HBaseSnapshotSource(site, settings, "tallow-promoted-");
   }
 
+  /** After a failure, the next call delays the tenant's DDL and region moves. */
   @Override
   public Cut takeCut(String tenant, long minimumTime) throws IOException, InterruptedException {
+    if (failedTenants.remove(tenant)) {
+      try (DdlDelayLease lease = new DdlDelayLease(site, tenant)) {
+        lease.delayAllTables(settings.get().get(FullSettings.SNAPSHOT_TIMEOUT));
+        return takeCut(tenant, minimumTime, lease::selectNextTable);
+      }
+    }
+    try {
+      return takeCut(tenant, minimumTime, remainingTables -> remainingTables.get(0));
+    } catch (IOException e) {
+      failedTenants.add(tenant);
+      throw e;
+    }
+  }
+
+  private Cut takeCut(
+      String tenant, long minimumTime, IoFutures.Mapper<List<TableName>, TableName> tableSelector)
+      throws IOException, InterruptedException {
     for (long lead = MIN_LEAD_MILLIS; lead <= MAX_LEAD_MILLIS; lead *= 2) {
       try (Attempt attempt = new Attempt(tenant)) {
         if (attempt.scheduleCut(Math.max(minimumTime, clock.millis() + lead))) {
-          return attempt.completeCut();
+          return attempt.completeCut(tableSelector);
         }
       }
     }
@@ -191,7 +214,9 @@ public final class HBaseCutSource implements CutSource {
       return clock.millis() <= time;
     }
 
-    Cut completeCut() throws IOException, InterruptedException {
+    /** {@code tableSelector} chooses the next of the tables that have no snapshot yet. */
+    Cut completeCut(IoFutures.Mapper<List<TableName>, TableName> tableSelector)
+        throws IOException, InterruptedException {
       Thread.sleep(Math.max(0, time + 1 - clock.millis()));
       NamespaceSettings current = snapshots.readSettings(tenant);
       requireUnchanged(
@@ -200,11 +225,14 @@ public final class HBaseCutSource implements CutSource {
               && current.properties().equals(namespaceSettings.properties())
               && Arrays.equals(current.quotas(), namespaceSettings.quotas())
               && Arrays.equals(current.permissions(), namespaceSettings.permissions()));
-      List<Table> result = new ArrayList<>();
-      for (TableName table : tables.keySet()) {
-        result.add(takeSnapshot(table));
+      Map<TableName, Table> result = new TreeMap<>();
+      List<TableName> remainingTables = new ArrayList<>(tables.keySet());
+      while (!remainingTables.isEmpty()) {
+        TableName table = tableSelector.apply(remainingTables);
+        result.put(table, takeSnapshot(table));
+        remainingTables.remove(table);
       }
-      return new Cut(time, namespaceSettings, result);
+      return new Cut(time, namespaceSettings, List.copyOf(result.values()));
     }
 
     private Table takeSnapshot(TableName table) throws IOException, InterruptedException {

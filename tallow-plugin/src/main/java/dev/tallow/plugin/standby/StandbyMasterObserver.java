@@ -14,6 +14,7 @@ import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.PleaseHoldException;
+import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
@@ -51,6 +52,7 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
   /** By handler thread, so that a call that is dropped without a response does not stay. */
   private final Map<Thread, Admission> admissions = new ConcurrentHashMap<>();
 
+  private final DdlDelay ddlDelay = new DdlDelay();
   private @Nullable MasterServices master;
 
   private record Admission(String namespace, RpcCall call) {}
@@ -73,7 +75,23 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
 
   @Override
   public Iterable<Service> getServices() {
-    return List.of(NamespaceService.createService(() -> Objects.requireNonNull(master), this));
+    return List.of(
+        NamespaceService.createService(() -> Objects.requireNonNull(master), this),
+        DdlDelayService.createService(() -> Objects.requireNonNull(master), ddlDelay));
+  }
+
+  private void waitForCut(TableName table) throws IOException {
+    ddlDelay.waitForRelease(table, Objects.requireNonNull(master).getConfiguration());
+  }
+
+  @Override
+  public void preMove(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      RegionInfo region,
+      ServerName source,
+      ServerName destination)
+      throws IOException {
+    runGuarded(() -> waitForCut(region.getTable()));
   }
 
   @Override
@@ -231,6 +249,8 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
 
   private void checkTable(TableName table) throws IOException {
     if (!table.isSystemTable()) {
+      // The fence may change during the wait, and must not wait for it.
+      waitForCut(table);
       Fence.checkCaller(table.getNamespaceAsString(), admitCall(table.getNamespaceAsString()));
     }
   }

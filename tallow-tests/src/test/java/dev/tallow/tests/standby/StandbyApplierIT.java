@@ -59,6 +59,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StandbyApplierIT extends StandbyRowCases {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
+  @ParameterizedTest
+  @ValueSource(strings = {"alter", "truncate", "move"})
+  void secondCutSucceedsUnderContinuousChanges(String change) throws Exception {
+    ContinuousDdlCase.checkSecondCut(site, change);
+  }
+
   @Test
   void operationsApplyAtTheirPosition() throws Exception {
     ScriptedTenant tenant = createTenant("ddl");
