@@ -2,4 +2,4 @@
 
 None of these was reproduced or fixed.
 
-- Not examined: a region procedure that HBase never finishes; the proof of net changes while the link is idle; an HDFS block without a readable replica; agents that pick different arbiters; large promoted tenants that occupy all of `BranchService`'s threads.
+- Not examined: a region procedure that HBase never finishes; the proof of net changes while the link is idle; an HDFS block without a readable replica; agents that pick different arbiters.

@@ -119,7 +119,7 @@ public final class Server {
     List<Route> recoveryRoutes =
         new ArrayList<>(
             RecoveryService.start(
-                context, repository, store.keys(), standby, restores.getRestores()));
+                context, repository, promotions, store.keys(), standby, restores.getRestores()));
     recoveryRoutes.addAll(
         daemon.register(new RevertService(context, returnBudget, seals)).listRoutes());
     ApiServer api =

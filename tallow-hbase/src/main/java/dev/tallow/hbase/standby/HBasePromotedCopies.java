@@ -6,6 +6,8 @@ import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.failover.PromotedCopies;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -21,6 +23,20 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
   public Optional<CopyFence> findFence(String namespace) throws IOException {
     return Optional.ofNullable(standby.readFence(namespace))
         .map(fence -> new CopyFence(fence.incarnation(), fence.epoch(), fence.promoted()));
+  }
+
+  /** Lists the tenant ids in the fences of the promoted namespaces. */
+  public List<TenantId> listPromotedCopies() throws IOException {
+    List<TenantId> holders = new ArrayList<>();
+    try (Admin admin = site.getConnection().getAdmin()) {
+      for (NamespaceDescriptor namespace : admin.listNamespaceDescriptors()) {
+        Fence fence = Fence.find(namespace);
+        if (fence != null && fence.promoted()) {
+          holders.add(new TenantId(namespace.getName(), fence.incarnation()));
+        }
+      }
+    }
+    return holders;
   }
 
   @Override

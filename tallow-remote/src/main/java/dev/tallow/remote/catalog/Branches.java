@@ -76,7 +76,11 @@ public final class Branches {
         && state.controls().failover() == null;
   }
 
-  private static void openDivergence(TenantId origin, CatalogUpdate update) {
+  /**
+   * Must share the commit that records a promotion. Every copy of the repository then has the same
+   * branch id, by which the source recognizes a finished failback.
+   */
+  static void openDivergence(TenantId origin, CatalogUpdate update) {
     CatalogState state = update.getState();
     if (isPromotedOrigin(state) && state.controls().findOpenDivergence().isEmpty()) {
       long incarnation = Math.max(update.getTime(), origin.incarnation() + 1);

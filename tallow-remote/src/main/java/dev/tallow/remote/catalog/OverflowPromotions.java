@@ -165,6 +165,7 @@ public final class OverflowPromotions {
                 if (result.standby().isFinal()
                     && catalog.continuesState(update.getState().standby())) {
                   update.add(new CatalogChange.SetStandby(result.standby()));
+                  Branches.openDivergence(tenant, update);
                   result.events().forEach(event -> update.add(new CatalogChange.AddEvent(event)));
                 }
               });

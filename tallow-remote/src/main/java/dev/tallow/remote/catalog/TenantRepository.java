@@ -442,6 +442,7 @@ public final class TenantRepository implements TenantCatalog {
               StandbyState standby = change.apply(update.getState().standby());
               if (!standby.equals(update.getState().standby())) {
                 update.add(new CatalogChange.SetStandby(standby));
+                Branches.openDivergence(getTenant(), update);
               }
             })
         .standby();

@@ -6,7 +6,6 @@ import dev.tallow.common.model.Event;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
-import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -17,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * Compares the standby's own records with the catalog, and corrects the catalog. Not thread-safe.
@@ -53,6 +53,30 @@ final class CopyVerifier {
             + context.settings().get().get(StandbySettings.CHECK_INTERVAL).toMillis();
   }
 
+  /**
+   * Records a promotion that the repository has lost, for a tenant that needs nothing else of the
+   * standby. Its outage is therefore no error of that tenant.
+   */
+  void verifyPromotion(StandbyState standby) {
+    try {
+      tryRecordPromotion(context.cluster().inspect(tenant.name()).orElse(null), standby);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(CopyVerifier.class)
+          .warn("cannot check whether tenant {} is promoted: {}", tenant, e.toString());
+    }
+    scheduleCheck();
+  }
+
+  private boolean tryRecordPromotion(StandbyCluster.@Nullable Holder holder, StandbyState standby)
+      throws IOException {
+    if (holder == null || holder.incarnation() != tenant.incarnation() || !holder.promoted()) {
+      return false;
+    }
+    context.cluster().publishFence(tenant.name());
+    StandbyControl.recordPromotion(catalog, standby.epoch(), context.clock().millis());
+    return true;
+  }
+
   /** Returns false after correcting the catalog. */
   boolean verifyCopy(CatalogState state) throws IOException {
     StandbyState standby = state.standby();
@@ -61,9 +85,7 @@ final class CopyVerifier {
       StandbyControl.recordDrop(catalog);
       return false;
     }
-    if (holder != null && holder.incarnation() == tenant.incarnation() && holder.promoted()) {
-      context.cluster().publishFence(tenant.name());
-      StandbyControl.recordPromotion(catalog, standby.epoch(), context.clock().millis());
+    if (tryRecordPromotion(holder, standby)) {
       return false;
     }
     if (holder != null && !verifyFailover(holder, standby)) {
@@ -102,22 +124,13 @@ final class CopyVerifier {
   private boolean verifyFailover(StandbyCluster.Holder holder, StandbyState standby)
       throws IOException {
     if (holder.frozenBranch() != 0) {
-      return verifyFrozenCopy(holder, standby);
+      return verifyFrozenCopy(holder);
     }
     if (holder.incarnation() != tenant.incarnation() || holder.epoch() <= standby.epoch()) {
       return true;
     }
     StandbyState current = catalog.refresh().standby();
-    boolean hasOutdatedRequest =
-        holder.epoch() > current.epoch() && current.promotionRequested() && !current.isFinal();
-    if (hasOutdatedRequest) {
-      StandbyControl.recordEvent(
-          catalog,
-          context.clock().millis(),
-          Event.Type.STANDBY_REBASELINE,
-          "the repository is older than the standby, so its pending promotion may have ended in a failback and is cancelled; run 'tallow standby promote %s' if it is still needed"
-              .formatted(tenant.name()));
-    }
+    boolean hasOutdatedRequest = reportOutdatedRequest(holder, current);
     catalog.updateStandby(
         state -> {
           if (holder.epoch() <= state.epoch() || state.isFinal()) {
@@ -130,20 +143,51 @@ final class CopyVerifier {
     return !hasOutdatedRequest && current.phase() == Phase.FOLLOWING;
   }
 
-  /** Until its failback has ended, a frozen copy alone may hold the writes since its promotion. */
-  private boolean verifyFrozenCopy(StandbyCluster.Holder holder, StandbyState standby)
+  /** Returns whether {@code standby} has a request for a promotion that precedes the fence. */
+  private boolean reportOutdatedRequest(StandbyCluster.Holder holder, StandbyState standby)
       throws IOException {
-    Controls controls = catalog.refresh().controls();
-    if (controls.divergences().stream()
+    boolean hasOutdatedRequest =
+        holder.epoch() > standby.epoch() && standby.promotionRequested() && !standby.isFinal();
+    if (hasOutdatedRequest) {
+      StandbyControl.recordEvent(
+          catalog,
+          context.clock().millis(),
+          Event.Type.STANDBY_REBASELINE,
+          "the repository is older than the standby, so its pending promotion may have ended in a failback and is cancelled; run 'tallow standby promote %s' if it is still needed"
+              .formatted(tenant.name()));
+    }
+    return hasOutdatedRequest;
+  }
+
+  /** Until its failback has ended, a frozen copy alone may hold the writes since its promotion. */
+  private boolean verifyFrozenCopy(StandbyCluster.Holder holder) throws IOException {
+    CatalogState current = catalog.refresh();
+    if (current.controls().divergences().stream()
         .anyMatch(divergence -> divergence.branch().incarnation() >= holder.frozenBranch())) {
       return true;
+    }
+    StandbyState standby = current.standby();
+    if (holder.incarnation() == tenant.incarnation()) {
+      reportOutdatedRequest(holder, standby);
+      // Each request in the fence's epoch or a later one was made after the freeze.
+      standby =
+          catalog.updateStandby(
+              state -> {
+                if (state.isFinal()) {
+                  return state;
+                }
+                if (state.epoch() < holder.epoch()) {
+                  return state.withPromotionCancelled().withEpoch(holder.epoch());
+                }
+                return state.promotionRequested() ? state.withEpoch(state.epoch() + 1) : state;
+              });
     }
     if (holder.incarnation() != tenant.incarnation() || !standby.promotionRequested()) {
       throw new RefusedException(
           "namespace %s at the remote site is a promoted copy whose failback the repository has lost; 'tallow standby promote %s' makes it writable"
               .formatted(tenant.name(), new TenantId(tenant.name(), holder.incarnation())));
     }
-    context.cluster().unfreezeCopy(tenant, holder.epoch() + 1);
+    context.cluster().unfreezeCopy(tenant, standby.epoch());
     return false;
   }
 

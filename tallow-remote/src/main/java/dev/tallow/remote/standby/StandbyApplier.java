@@ -120,12 +120,14 @@ public final class StandbyApplier implements Closeable {
     copy.closeIfOutdated(standby);
     if (isStopped(state)) {
       cleaner.dropTablesIfDisabled(state);
-      if (standby.isFinal()
-          || standby.phase() == Phase.DISABLED
-          || standby.watermark() == 0
-          || state.dropped()
-          || !verifier.isCheckDue(standby)
-          || !verifier.verifyCopy(state)) {
+      if (standby.isFinal() || !verifier.isCheckDue(standby)) {
+        return false;
+      }
+      if (standby.phase() == Phase.DISABLED || standby.watermark() == 0 || state.dropped()) {
+        verifier.verifyPromotion(standby);
+        return false;
+      }
+      if (!verifier.verifyCopy(state)) {
         return false;
       }
       verifier.commitInterruptedStep();

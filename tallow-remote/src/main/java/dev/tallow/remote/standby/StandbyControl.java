@@ -128,6 +128,15 @@ public final class StandbyControl {
     }
   }
 
+  /** Refuses a failback whose promotion has no branch yet; an earlier one's is not meant. */
+  public static void requireNoPendingPromotion(TenantId tenant, CatalogState state) {
+    if (state.standby().promotionRequested() && state.controls().findOpenDivergence().isEmpty()) {
+      throw new RefusedException(
+          "the promotion of tenant %s has not ended, or a full repository has not recorded it; run 'tallow standby promote %1$s' to wait for it, and repeat"
+              .formatted(tenant.name()));
+    }
+  }
+
   public static boolean hasCopyOrBackup(CatalogState state) {
     return StandbyStatus.compute(state).syncPoint() > 0
         || Chains.findNewestWindow(state).isPresent();

@@ -55,6 +55,7 @@ class StandbyProtectionTest {
   private long syncPoint;
   private long fencedEpoch = 1;
   private long frozenBranch;
+  private boolean promoted;
   private String writeFailure;
 
   @BeforeEach
@@ -177,6 +178,53 @@ class StandbyProtectionTest {
   }
 
   @Test
+  void pendingPromotionOfAnOlderRepositoryDoesNotUnfreezeTheCopy() throws Exception {
+    StandbyControl.requestPromotion(fixture.catalog);
+    fencedEpoch = 9;
+    frozenBranch = 7;
+
+    assertThatThrownBy(this::runApplierOnce).hasMessageContaining("standby promote " + TENANT);
+    assertThat(getStandby().promotionRequested()).isFalse();
+    assertThat(replicaCalls).isEmpty();
+  }
+
+  @Test
+  void repositoryThatEndsWithAPromotionRecreatesTheSameBranch() throws Exception {
+    StandbyControl.requestPromotion(fixture.catalog);
+    runApplierOnce();
+    assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+    TenantId expectedBranch = new TenantId(TENANT.name(), fixture.time.get());
+
+    fixture.time.addAndGet(3_600_000);
+    new Branches(fixture.repository).reconcileOrigin(TENANT);
+
+    assertThat(fixture.repository.findTenant(TENANT.name())).contains(expectedBranch);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"DISABLED", "NEEDS_BASELINE"})
+  void stoppedApplierRecordsAPromotionThatTheRepositoryLost(Phase phase) throws Exception {
+    setStandby(phase, 0, 0);
+    holdTenant();
+    promoted = true;
+
+    runApplierOnce();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+  }
+
+  @Test
+  void pendingPromotionRefusesAFailback() throws Exception {
+    StandbyControl.requestPromotion(fixture.catalog);
+    CatalogState pending = fixture.catalog.refresh();
+    assertThatThrownBy(() -> StandbyControl.requireNoPendingPromotion(TENANT, pending))
+        .hasMessageContaining("has not ended");
+
+    runApplierOnce();
+    StandbyControl.requireNoPendingPromotion(TENANT, fixture.catalog.refresh());
+  }
+
+  @Test
   void frozenCopyIsReloadedAfterItsFailback() throws Exception {
     fencedEpoch = 9;
     frozenBranch = 7;
@@ -238,6 +286,7 @@ class StandbyProtectionTest {
         .extracting(Event::type)
         .containsOnlyOnce(Event.Type.STANDBY_PROMOTED);
     assertThat(overflow.objects().list("promotions")).isEmpty();
+    assertThat(fixture.catalog.refresh().controls().findOpenDivergence()).isPresent();
   }
 
   @Test
@@ -406,7 +455,7 @@ class StandbyProtectionTest {
         new StandbyCluster.Holder(
             TENANT.incarnation(),
             fencedEpoch,
-            false,
+            promoted,
             Set.of(TABLE),
             Long.MAX_VALUE,
             StandbyCluster.Target.NONE,
@@ -417,7 +466,7 @@ class StandbyProtectionTest {
             switch (method.getName()) {
               case "inspect" -> Optional.of(holder);
               case "claim" -> claimReplica((long) arguments[1]);
-              case "unfreezeCopy" -> replicaCalls.add("unfreezeCopy");
+              case "unfreezeCopy", "publishFence" -> replicaCalls.add(method.getName());
               case "openJob" -> createJobRecords();
               default -> throw new UnsupportedOperationException(method.getName());
             });

@@ -7,12 +7,15 @@ import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.remote.catalog.Branches;
+import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Eraser;
 import dev.tallow.remote.catalog.HoldRequest;
 import dev.tallow.remote.catalog.Holds;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.restore.DrillRunner;
+import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.HttpSiteReader;
@@ -32,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 record RecoveryRoutes(
     ServerContext context,
     Repository repository,
+    OverflowPromotions promotions,
     Eraser eraser,
     ExecutorService holdExecutor,
     PauseDetector pauses) {
@@ -72,8 +76,9 @@ record RecoveryRoutes(
   /** Returns the tenant's newest branch, so that a repeated request reports the same failback. */
   private TenantId findBranch(ApiRequest request) throws IOException {
     TenantId tenant = requireTenant(repository, request);
-    List<Controls.Divergence> divergences =
-        repository.open(tenant).refresh().controls().divergences();
+    CatalogState state = promotions.openCatalog(tenant).refresh();
+    StandbyControl.requireNoPendingPromotion(tenant, state);
+    List<Controls.Divergence> divergences = state.controls().divergences();
     return divergences.isEmpty() ? tenant : divergences.get(divergences.size() - 1).branch();
   }
 

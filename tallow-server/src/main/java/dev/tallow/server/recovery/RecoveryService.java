@@ -5,10 +5,13 @@ import dev.tallow.common.crypto.KeyRing;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.standby.UnfencedNamespaces;
 import dev.tallow.remote.catalog.Eraser;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.failover.LostBranches;
 import dev.tallow.remote.failover.NamespaceAdopter;
 import dev.tallow.remote.restore.DrillRunner;
 import dev.tallow.remote.restore.Restores;
@@ -32,6 +35,7 @@ public final class RecoveryService {
   public static List<Route> start(
       ServerContext context,
       Repository repository,
+      OverflowPromotions promotions,
       KeyRing keys,
       HBaseStandby standby,
       Restores restores) {
@@ -67,10 +71,25 @@ public final class RecoveryService {
         "namespace-adoption",
         () -> ADOPTION_INTERVAL,
         () -> adopter.adoptNamespaces(context.listOwnedTenants()));
+    LostBranches lostBranches =
+        new LostBranches(
+            repository,
+            new HBasePromotedCopies(context.site(), standby)::listPromotedCopies,
+            context.settings(),
+            context.clock());
+    tasks.repeat(
+        "lost-branches",
+        () -> ADOPTION_INTERVAL,
+        () -> lostBranches.recreateBranches(context.ownership()::owns));
     tasks.repeat("hold-records", () -> HOLD_INTERVAL, repository.getHoldRecords()::loadEntries);
     PauseDetector pauses = PauseDetector.startDetector(tasks);
     return new RecoveryRoutes(
-            context, repository, eraser, tasks.newExecutor("hold", HOLD_THREAD_COUNT), pauses)
+            context,
+            repository,
+            promotions,
+            eraser,
+            tasks.newExecutor("hold", HOLD_THREAD_COUNT),
+            pauses)
         .listRoutes();
   }
 }

@@ -1,0 +1,8 @@
+# Frequent splits or crashes keep a promoted tenant without a backup (open)
+
+- **Found by:** a developer (a model), while fixing [the same for DDL](bug-continuous-ddl-blocks-promoted-fulls.md).
+- **Symptom:** By reading, a promoted tenant gets no full while each of its cuts meets a split, a merge, a balancer's move or a RegionServer's crash. The same holds for DDL that waits over 50 s for its table's snapshot. No backup is wrong.
+- **Cause:** A region that closes loses the cut's read point.
+- **Tried:** The master delays DDL and requested moves. It cannot delay the others: they start as procedures that hold the table's lock, which the snapshot needs too. A wait beyond the client's RPC timeout would occupy one more handler with each retry.
+- **Considered and not built:** A closing region could write its own snapshot manifest. That would not cover a crash.
+- **Test:** `ThrottledCopyIT.cutSurvivesASchemaChangeBeforeItsSnapshot`, which is expected to fail. It reopens a region during a cut that delays nothing.

@@ -1,0 +1,101 @@
+package dev.tallow.remote.failover;
+
+import dev.tallow.common.config.SelectionSettings;
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.Branches;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.StandbyState;
+import java.io.IOException;
+import java.time.InstantSource;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Protects a promoted copy again when the repository has lost its branch, and has no origin whose
+ * applier would record the promotion. Not thread-safe.
+ */
+public final class LostBranches {
+  private final Repository repository;
+  private final Cluster cluster;
+  private final Supplier<Settings> settings;
+  private final InstantSource clock;
+  private Set<TenantId> previousCandidates = Set.of();
+
+  /** The remote HBase. */
+  @FunctionalInterface
+  public interface Cluster {
+    /** Lists the tenant ids in the fences of the promoted namespaces. */
+    List<TenantId> listPromotedCopies() throws IOException;
+  }
+
+  public LostBranches(
+      Repository repository, Cluster cluster, Supplier<Settings> settings, InstantSource clock) {
+    this.repository = repository;
+    this.cluster = cluster;
+    this.settings = settings;
+    this.clock = clock;
+  }
+
+  /**
+   * Acts on the copies that two consecutive calls find. That outlasts a stale listing, and lets a
+   * running source register the origin first.
+   */
+  public void recreateBranches(Predicate<String> isOwned) throws IOException {
+    Set<TenantId> candidates = new HashSet<>();
+    for (TenantId holder : listPromotedCopies()) {
+      if (isOwned.test(holder.name())
+          && SelectionSettings.isIncluded(settings.get(), holder.name())
+          && isLost(holder, repository.listTenants())) {
+        candidates.add(holder);
+        if (previousCandidates.contains(holder) && isLost(holder, repository.refreshTenants())) {
+          createBranch(holder);
+        }
+      }
+    }
+    previousCandidates = candidates;
+  }
+
+  /** A site without standbys works while its HBase is down. */
+  private List<TenantId> listPromotedCopies() {
+    try {
+      return cluster.listPromotedCopies();
+    } catch (IOException e) {
+      LoggerFactory.getLogger(LostBranches.class)
+          .warn("cannot list the promoted namespaces: {}", e.toString());
+      return List.of();
+    }
+  }
+
+  private boolean isLost(TenantId holder, List<TenantId> tenants) throws IOException {
+    for (TenantId tenant : tenants) {
+      if (tenant.name().equals(holder.name()) && repository.findControls(tenant).isActiveBranch()) {
+        return false;
+      }
+    }
+    if (!tenants.contains(holder)) {
+      return !repository.isErased(holder);
+    }
+    CatalogState origin = repository.open(holder).refresh();
+    return origin.standby().phase() == StandbyState.Phase.DROPPED;
+  }
+
+  /** The branch gets a new id, because a returning source may ship its log as {@code holder}. */
+  private void createBranch(TenantId holder) throws IOException {
+    long now = clock.millis();
+    TenantId branch = new TenantId(holder.name(), Math.max(now, holder.incarnation() + 1));
+    new Branches(repository).createOriginlessBranch(branch);
+    String message =
+        "the repository lacks the promotion of %s and that copy's backups; its fulls continue as tenant %s"
+            .formatted(holder, branch);
+    repository
+        .open(branch)
+        .recordEvent(Event.of(now, Event.Type.REPOSITORY_LOSS, holder.name(), message));
+  }
+}

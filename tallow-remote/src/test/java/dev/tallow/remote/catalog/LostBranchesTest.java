@@ -1,0 +1,70 @@
+package dev.tallow.remote.catalog;
+
+import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Event;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.failover.LostBranches;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Promoted namespaces of which the repository has no branch. */
+class LostBranchesTest {
+  private static final TenantId FORGOTTEN = new TenantId("forgotten", 5);
+
+  private RepositoryFixture fixture;
+  private LostBranches lostBranches;
+
+  @BeforeEach
+  void createRepository(@TempDir Path directory) throws IOException {
+    fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    fixture.repository.refreshTenants();
+    lostBranches =
+        new LostBranches(
+            fixture.repository,
+            () -> List.of(TENANT, FORGOTTEN),
+            () -> new Settings(Map.of()),
+            fixture.clock);
+  }
+
+  private void runPasses(int passCount, boolean isOwner) throws IOException {
+    for (int pass = 0; pass < passCount; pass++) {
+      fixture.time.addAndGet(10_000);
+      lostBranches.recreateBranches(name -> isOwner);
+    }
+  }
+
+  @Test
+  void copyWithoutACatalogGetsOneBranchFromItsOwner() throws IOException {
+    runPasses(2, false);
+    runPasses(1, true);
+    assertThat(fixture.repository.refreshTenants()).containsExactly(TENANT);
+
+    runPasses(3, true);
+
+    TenantId branch = fixture.repository.findTenant(FORGOTTEN.name()).orElseThrow();
+    assertThat(branch).isNotEqualTo(FORGOTTEN);
+    assertThat(fixture.repository.refreshTenants()).containsExactlyInAnyOrder(TENANT, branch);
+    CatalogState state = fixture.repository.open(branch).refresh();
+    assertThat(state.controls().isActiveBranch()).isTrue();
+    assertThat(state.events()).extracting(Event::type).containsExactly(Event.Type.REPOSITORY_LOSS);
+  }
+
+  @Test
+  void copyOfAnOriginWhoseStandbyHasEndedGetsABranch() throws IOException {
+    fixture.catalog.updateStandby(standby -> standby.withPhase(StandbyState.Phase.DROPPED));
+
+    runPasses(2, true);
+
+    TenantId branch = fixture.repository.findTenant(TENANT.name()).orElseThrow();
+    assertThat(fixture.repository.open(branch).refresh().controls().isActiveBranch()).isTrue();
+  }
+}
