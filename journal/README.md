@@ -92,6 +92,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Large steps and loads on all servers](standby-jobs.md)
 - [The standby's lag at the reference load](standby-lag.md)
 - [What the source's compactions cost a step](standby-purge-cost.md)
+- [The duration of a promotion after purges](standby-promotion-time.md)
 - [Applying one tenant's log in parallel](standby-throughput.md)
 - [Puts that a purge unmasks, and other listed differences](standby-unmasked-puts.md)
 
