@@ -6,5 +6,5 @@
   A region had left that server, and its new opening lay inside the gap, so the batch collector removed it. The server's clock led by 3 s, and nothing raised the new epoch above its unread writes.
 - **Fix.** The registration waits until the log is final up to its barrier, and the gap ends where the log is final.
 - **Cost.** The gap is reported a few capture passes later, or once a silent server has answered or been recovered.
-- **Not changed.** If the shards are under pressure, or a drop of the namespace is not final yet, the gap still reaches the newest entry, because capture could not continue otherwise. See the [leads](audit-unreleased.md#leads-each-seen-once-or-only-read).
+- **Not changed.** If the shards are under pressure, or a drop of the namespace is not final yet, the gap still reaches the newest entry, because capture could not continue otherwise. The collector [now keeps those openings](bug-gap-frees-unordered-opening.md).
 - **Test.** `TenantIdentityTest.gapWaitsForTheBarrierAndEndsBeforeAnOpeningWithUnreadPredecessors`.

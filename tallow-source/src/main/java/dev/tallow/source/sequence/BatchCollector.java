@@ -65,6 +65,7 @@ public final class BatchCollector {
   private final Executor readers;
   private final Map<String, Stall> sealedTimesByTenant = new ConcurrentHashMap<>();
   private final Map<String, Stall> stalls = new HashMap<>();
+  private final Map<String, OpeningBarriers> barriersByTenant = new HashMap<>();
   private @Nullable Future<SealedTimes> startedRead;
   private long observationTime;
 
@@ -166,7 +167,7 @@ public final class BatchCollector {
       String tenant = entry.getKey();
       Timeline timeline = new Timeline(view.listSlices(tenant));
       SealedTime sealed = sealedTimes.byTenant().getOrDefault(tenant, SealedTime.UNKNOWN);
-      long sealedTo = sealed.unneededTo();
+      long sealedTo = limitToOrderedTime(tenant, view, timeline, sealed.unneededTo());
       long collectableTime = timeline.getCollectableTime(sealedTo);
       long waitTime = view.getProgress(tenant).time();
       for (Slice slice : entry.getValue()) {
@@ -182,10 +183,28 @@ public final class BatchCollector {
       stalls.merge(tenant, current, (old, now) -> old.logTime() == now.logTime() ? old : now);
     }
     stalls.keySet().retainAll(slicesByTenant.keySet());
+    barriersByTenant.keySet().retainAll(slicesByTenant.keySet());
     sealedTimesByTenant.keySet().retainAll(slicesByTenant.keySet());
     return removedIds.isEmpty()
         ? state
         : shard.commit(state, new ShardChange.Replace(removedIds, List.of(), collectedTo));
+  }
+
+  /**
+   * Unlike a segment, a gap can pass an opening whose predecessors are unread. The opening and its
+   * entries must stay, because those predecessors may raise them beyond the gap.
+   */
+  private long limitToOrderedTime(String tenant, CaptureView view, Timeline timeline, long sealedTo)
+      throws IOException {
+    boolean passesOpening =
+        timeline.listMarkers().stream()
+            .anyMatch(marker -> marker.beginsEpoch() && marker.time() <= sealedTo);
+    if (!passesOpening || spool.open(tenant).refresh().openGap() == null) {
+      return sealedTo;
+    }
+    OpeningBarriers barriers =
+        barriersByTenant.computeIfAbsent(tenant, name -> new OpeningBarriers(name, shards));
+    return Math.min(sealedTo, barriers.findOrderedTime(view, timeline));
   }
 
   /**

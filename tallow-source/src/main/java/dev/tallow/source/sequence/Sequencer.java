@@ -24,7 +24,6 @@ import dev.tallow.source.spool.SpoolState;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.time.InstantSource;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,7 +78,7 @@ public final class Sequencer implements CaptureClock {
 
   /** What this process remembers about a tenant. Losing it only delays the next segment. */
   private static final class TenantState {
-    final Map<String, long[]> barriersByEpoch = new HashMap<>();
+    final OpeningBarriers barriers;
     final TenantIdentity identity;
     final ModeRecord modeRecord;
     final SealSchedule schedule;
@@ -87,7 +86,12 @@ public final class Sequencer implements CaptureClock {
     int ticksWithLoss;
     boolean lossReported;
 
-    TenantState(TenantIdentity identity, ModeRecord modeRecord, SealSchedule schedule) {
+    TenantState(
+        OpeningBarriers barriers,
+        TenantIdentity identity,
+        ModeRecord modeRecord,
+        SealSchedule schedule) {
+      this.barriers = barriers;
       this.identity = identity;
       this.modeRecord = modeRecord;
       this.schedule = schedule;
@@ -175,7 +179,8 @@ public final class Sequencer implements CaptureClock {
     }
     CaptureView view = shards.getView();
     Timeline timeline = new Timeline(view.listSlices(tenant));
-    long limit = findSealableTime(tenant, view, timeline, memory);
+    long limit =
+        Math.min(view.getProgress(tenant).time(), memory.barriers.findOrderedTime(view, timeline));
     // Slices that another agent sealed may be missing from the view.
     if (queue.getState().sealedTo() < view.getCollectedTo(tenant)) {
       queue.refresh();
@@ -210,6 +215,7 @@ public final class Sequencer implements CaptureClock {
     // An agent's tenants are due together and share batch reads; agents are due at different times.
     int offset = Hashing.murmur3_32_fixed().hashUnencodedChars(ownership.getSelf()).asInt();
     return new TenantState(
+        new OpeningBarriers(tenant, shards),
         new TenantIdentity(tenant, source, shards, this),
         new ModeRecord(source),
         new SealSchedule(offset));
@@ -234,33 +240,6 @@ public final class Sequencer implements CaptureClock {
       }
     }
     return true;
-  }
-
-  /**
-   * Returns the time up to which the timeline is final: no epoch may lack a predecessor's entry.
-   */
-  private long findSealableTime(
-      String tenant, CaptureView view, Timeline timeline, TenantState memory) throws IOException {
-    long limit = view.getProgress(tenant).time();
-    Map<String, long[]> barriers = new HashMap<>();
-    long[] currentPasses = null;
-    for (Slice.Marker marker : timeline.listMarkers()) {
-      if (marker.beginsEpoch()) {
-        String key = marker.getEpochKey() + "@" + marker.order();
-        long[] start = memory.barriersByEpoch.get(key);
-        if (start == null || shards.getView().precedes(start)) {
-          currentPasses = currentPasses == null ? shards.refresh().getPasses() : currentPasses;
-          start = currentPasses;
-        }
-        barriers.put(key, start);
-        if (!view.hasCapturedPredecessors(start, tenant, marker)) {
-          limit = Math.min(limit, marker.time() - 1);
-        }
-      }
-    }
-    memory.barriersByEpoch.clear();
-    memory.barriersByEpoch.putAll(barriers);
-    return limit;
   }
 
   /**

@@ -5,12 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.source.capture.Progress;
+import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.ShardChange;
@@ -79,6 +81,54 @@ class BatchCollectorTest {
 
     collectSlices(storage, shards, newer);
     assertThat(shard.getState().slices()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void openingInsideAGapStaysUntilItsPredecessorsAreRead(boolean lostId, @TempDir Path directory)
+      throws IOException {
+    Settings settings = new Settings(Map.of("log.cap", "40MB", "capture.shards", "1"));
+    Storage storage = Storages.open(new FileObjectStore(directory));
+    Shards shards = Shards.open(storage, () -> settings);
+    Shard shard = shards.listShards().get(0);
+    Spool spool = new CappedSpool(storage, () -> settings, CLOCK);
+    TenantSpool queue = spool.open("acme");
+    Gap gap = new Gap(Gap.Cause.CAPTURE_LOSS, "lost");
+    if (lostId) {
+      queue.registerWithGap(7, gap, 150, false);
+    } else {
+      queue.register();
+      queue.append(Segment.ofGap(0, 100, gap));
+      queue.evict(new Gap(Gap.Cause.OPERATOR, "rebaseline"));
+    }
+    RegionEpoch moved = new RegionEpoch("region", 1, 9, KeyRange.ALL);
+    Slice.Marker opening = new Slice.Marker("t", moved, 100, 0, null, null);
+    commitPass(shard, 99, new Slice("0.0", "acme", List.of(), List.of(opening), null, null));
+    BatchCollector collector =
+        new BatchCollector(
+            shards, shard, storage.objects(), spool, null, () -> settings, CLOCK, Runnable::run);
+
+    collector.runOnce(ShardCapture.Outcome.OUT_OF_SPACE);
+    // The region's former server answers again, and its clock leads.
+    var writes = new Slice.Span("t", new RegionEpoch("region", 1, 5, KeyRange.ALL), 100, 3_000);
+    commitPass(shard, 3_000, new Slice("1.0", "acme", List.of(writes), List.of(), null, null));
+
+    Timeline timeline = new Timeline(shards.refresh().listSlices("acme"));
+    assertThat(timeline.getFloor(opening.getEpochKey())).isEqualTo(3_001);
+
+    queue.evict(gap);
+    queue.discard(4_000, false);
+    commitPass(shard, 4_000);
+    collector.runOnce(ShardCapture.Outcome.OUT_OF_SPACE);
+    assertThat(shard.getState().slices()).isEmpty();
+  }
+
+  private static void commitPass(Shard shard, long time, Slice... slices) throws IOException {
+    long pass = shard.getState().pass() + 1;
+    Progress progress = new Progress(time, pass, pass, null);
+    shard.commit(
+        shard.getState(),
+        new ShardChange.Capture(time, progress, Map.of(), Map.of(), Map.of(), List.of(slices), 0));
   }
 
   @ParameterizedTest
