@@ -22,6 +22,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatusMergerTest {
   private static final long NOW = 100_000_000;
@@ -478,5 +479,17 @@ class StatusMergerTest {
     Status status = merge(newSource(true), newCatalog("acme", OLD, OLD, null));
 
     assertThat(status.tenants().get(0).nextStep()).contains("tallow restore acme --latest");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing ends the log of a tenant that a rollback of the source has removed",
+      withExceptions = AssertionError.class)
+  void tenantThatARollbackRemovedDoesNotStayStalled() {
+    RemoteTenant older = newCatalog("older", RECENT, RECENT, null);
+    Status status =
+        merge(newSource(true, newQueue("older", null)), older, newCatalog("newer", OLD, OLD, null));
+
+    assertThat(status.tenants()).extracting(Status.Tenant::state).doesNotContain(State.STALLED);
   }
 }

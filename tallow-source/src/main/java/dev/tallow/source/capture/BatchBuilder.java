@@ -14,6 +14,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -41,6 +42,7 @@ final class BatchBuilder implements AutoCloseable {
   private final List<Slice> slices = new ArrayList<>();
   private final Map<String, List<StreamRead.TenantEntries>> tenants = new TreeMap<>();
   private final LargeEntryBudget.Pass largeEntries = LargeEntryBudget.PROCESS.openPass();
+  private final UnsealedDefinitions definitions;
   private long storedBytes;
 
   private long openRawBytes;
@@ -60,6 +62,7 @@ final class BatchBuilder implements AutoCloseable {
     this.budget = budget;
     this.freeBytes = budget.getCaptureBytes() - usedBytes;
     this.writers = writers;
+    this.definitions = new UnsealedDefinitions(base, budget.definitionBytes());
   }
 
   /** Opens the admission of one read or scan. Any thread may call it. */
@@ -90,11 +93,18 @@ final class BatchBuilder implements AutoCloseable {
     }
     storedBytes += size;
     openRawBytes += read.getRawBytes();
-    read.removeTenants()
-        .forEach(
-            (tenant, entries) ->
-                tenants.computeIfAbsent(tenant, name -> new ArrayList<>()).add(entries));
+    read.removeTenants().forEach(this::addEntries);
     return true;
+  }
+
+  private void addEntries(String tenant, StreamRead.TenantEntries entries) {
+    Optional<Gap> breach = definitions.tryReserve(tenant, entries.listMarkers());
+    if (breach.isPresent()) {
+      Slice slice = entries.toSlice(allocateId(), tenant);
+      slices.add(UnsealedDefinitions.abandonDefinitions(slice, breach.get()));
+    } else {
+      tenants.computeIfAbsent(tenant, name -> new ArrayList<>()).add(entries);
+    }
   }
 
   /** Returns the size of all added reads after compression. */

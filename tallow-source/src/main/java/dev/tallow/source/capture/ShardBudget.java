@@ -9,8 +9,9 @@ import java.util.Arrays;
  *
  * @param passBytes the usual limit of all batches of one pass
  * @param batchBytes the usual limit of one batch
+ * @param definitionBytes {@link CapBudget#getDefinitionBytes}, which only the journal's shard uses
  */
-public record ShardBudget(long totalBytes, long passBytes, long batchBytes) {
+public record ShardBudget(long totalBytes, long passBytes, long batchBytes, long definitionBytes) {
   private static final int OBJECTS_PER_PASS = 4;
 
   /** The write of a pass's last batch overlaps no read, so it must be short. */
@@ -23,13 +24,16 @@ public record ShardBudget(long totalBytes, long passBytes, long batchBytes) {
     long totalBytes = cap.getBatchBytes() / shardCount;
     long passBytes = Math.min(OBJECTS_PER_PASS * cap.getMaxObjectBytes(), totalBytes / 4);
     return new ShardBudget(
-        totalBytes, passBytes, Longs.min(MAX_BATCH_BYTES, cap.getMaxObjectBytes(), passBytes));
+        totalBytes,
+        passBytes,
+        Longs.min(MAX_BATCH_BYTES, cap.getMaxObjectBytes(), passBytes),
+        cap.getDefinitionBytes());
   }
 
   /** Makes batches smaller, so that the heap does not grow with {@code ownedShardCount}. */
   ShardBudget shareHeap(int ownedShardCount) {
     long heapBytes = AGENT_BATCH_BYTES / Math.max(1, ownedShardCount);
-    return new ShardBudget(totalBytes, passBytes, Math.min(batchBytes, heapBytes));
+    return new ShardBudget(totalBytes, passBytes, Math.min(batchBytes, heapBytes), definitionBytes);
   }
 
   /**

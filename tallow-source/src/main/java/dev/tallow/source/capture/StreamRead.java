@@ -51,6 +51,10 @@ final class StreamRead {
       return new Slice(id, tenant, List.copyOf(spans.values()), markers, null, null);
     }
 
+    List<Slice.Marker> listMarkers() {
+      return markers;
+    }
+
     OptionalLong findLastCellTime() {
       return spans.values().stream().mapToLong(Slice.Span::lastTime).max();
     }

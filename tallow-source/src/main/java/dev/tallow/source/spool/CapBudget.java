@@ -20,6 +20,12 @@ public record CapBudget(long capBytes) {
     return capBytes / 100 * 10;
   }
 
+  /** Descriptors and settings that are captured and not sealed. Their copies take 4% of the cap. */
+  public long getDefinitionBytes() {
+    return Math.min(
+        OperationSizes.MAX_QUEUE_BYTES, capBytes / 100 * 4 / OperationSizes.STORED_COPY_COUNT);
+  }
+
   /** Segments of all tenants. */
   public long getSegmentBytes() {
     return capBytes / 100 * 70;

@@ -9,7 +9,7 @@ import dev.tallow.common.model.TimedOperation;
 import java.nio.charset.StandardCharsets;
 
 /** Estimates what operations take in a queue's commit log, without compression. */
-final class OperationSizes {
+public final class OperationSizes {
   /** The limit of one queue, which the agent holds in memory and a checkpoint in one document. */
   static final long MAX_QUEUE_BYTES = 128L << 20;
 
@@ -36,7 +36,8 @@ final class OperationSizes {
     return byteCount;
   }
 
-  private static long sumVariableBytes(Operation operation) {
+  /** Returns the size of the descriptors, settings and keys in {@code operation}. */
+  public static long sumVariableBytes(Operation operation) {
     if (operation instanceof Operation.DefineNamespace define) {
       NamespaceSettings settings = define.settings();
       return settings.properties().entrySet().stream()

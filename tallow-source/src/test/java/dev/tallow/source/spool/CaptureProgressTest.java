@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
@@ -37,7 +38,6 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tests holds and slow reads while one shard captures a backlog of ten times its size. */
 class CaptureProgressTest {
@@ -150,23 +150,48 @@ class CaptureProgressTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "operations count against log.cap only once they are sealed",
-      withExceptions = AssertionError.class)
-  void unsealedSchemaChangesOfAHeldTenantCountAsUsedSpace() throws Exception {
+  void unsealedSchemaChangesOfAHeldTenantStayUnderTheCap() throws Exception {
     holdingServers.add(MASTER);
     unreadableServers.add(REGION_SERVER);
-    byte[] descriptor = new byte[1_000_000];
-    Operation alter = new Operation.AlterTable(new TableSchema("table", descriptor, List.of()));
-    for (int index = 0; index < 45; index++) {
-      journal.add(new WalEntry(TENANT, "table", null, index, time, new WalEntry.Change(alter)));
+    for (int index = 0; index < 450; index++) {
+      addAlter(TENANT, 100_000);
+      if (index % 3 == 0) {
+        runPass();
+      }
     }
+    addAlter("other", 10_000);
 
     runPass();
 
-    long operationCount =
-        shard.getState().slices().stream().mapToLong(slice -> slice.markers().size()).sum();
-    assertThat(operationCount * descriptor.length).as("bytes under log.cap").isLessThan(40_000_000);
+    List<Slice> slices = shard.getState().slices();
+    assertThat(slices).flatMap(Slice::markers).hasSameSizeAs(journal);
+    assertThat(slices.stream().mapToLong(CaptureProgressTest::sumDescriptorBytes).sum())
+        .as("4% of log.cap, in three copies")
+        .isBetween(100_000L, 40_000_000L / 100 * 4 / 3);
+    assertThat(slices)
+        .filteredOn(slice -> sumDescriptorBytes(slice) == 0)
+        .isNotEmpty()
+        .allSatisfy(
+            slice -> {
+              assertThat(slice.tenant()).isEqualTo(TENANT);
+              assertThat(slice.lostRange().gap().cause()).isEqualTo(Gap.Cause.CAP_BREACH);
+              assertThat(slice.markers())
+                  .extracting(Slice.Marker::time)
+                  .allMatch(markerTime -> markerTime >= slice.lostRange().firstTime())
+                  .allMatch(markerTime -> markerTime <= slice.lostRange().lastTime());
+            });
+  }
+
+  private void addAlter(String tenant, int descriptorBytes) {
+    var schema = new TableSchema("table", new byte[descriptorBytes], List.of());
+    var change = new WalEntry.Change(new Operation.AlterTable(schema));
+    journal.add(new WalEntry(tenant, "table", null, journal.size(), time, change));
+  }
+
+  private static long sumDescriptorBytes(Slice slice) {
+    return slice.markers().stream()
+        .mapToLong(marker -> OperationSizes.sumVariableBytes(marker.operation()))
+        .sum();
   }
 
   private ShardCapture.Outcome runPass() throws Exception {
