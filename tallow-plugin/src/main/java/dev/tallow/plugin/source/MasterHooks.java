@@ -236,6 +236,8 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
   @Override
   public void preTruncateTableAction(
       ObserverContext<MasterCoprocessorEnvironment> context, TableName table) {
+    // Capture reports a held file that is deleted, so a failure needs no record.
+    Hook.runGuarded(() -> new SplitParentFiles(master, table).archiveNeededFiles(), cause -> {});
     runHook(
         table,
         () -> {

@@ -2,8 +2,13 @@ package dev.tallow.tests.plugin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
@@ -17,17 +22,23 @@ import java.util.List;
 import java.util.Scanner;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.coprocessor.MultiRowMutationEndpoint;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.zookeeper.MasterAddressTracker;
 import org.apache.hadoop.hbase.zookeeper.ZKWatcher;
 import org.junit.jupiter.api.BeforeAll;
@@ -183,6 +194,75 @@ class UnloggedChangeIT {
     assertThat(rig.probe.listLosses(tenant))
         .hasSize(sampled ? 2 : 1)
         .allMatch(loss -> "t".equals(loss.table()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"snapshot", "clone", "load"})
+  void truncationKeepsTheFilesOfASplitParent(String reader) throws Exception {
+    String tenant = "parent_" + reader;
+    TableName table = rig.createTenant(tenant, 1);
+    TableName clone = TableName.valueOf(tenant, "clone");
+    rig.admin.modifyTable(
+        TableDescriptorBuilder.newBuilder(rig.admin.getDescriptor(table))
+            .setCompactionEnabled(false)
+            .build());
+    List<Put> puts = Stream.of("a", "z").map(row -> SourceRig.createPut(row, 1, row)).toList();
+    if (reader.equals("load")) {
+      List<Cell> cells =
+          puts.stream()
+              .map(put -> put.get(SourceRig.FAMILY, SourceRig.QUALIFIER).get(0))
+              .map(cell -> CellConverter.fromHBase(cell, 0))
+              .toList();
+      new TableLoader(rig.site).load(table, CellCursor.of(cells));
+    } else {
+      try (Table client = rig.openTable(table)) {
+        client.put(puts);
+      }
+    }
+    byte[] parent = rig.admin.getRegions(table).get(0).getRegionName();
+    rig.admin.splitRegionAsync(parent, Bytes.toBytes("m")).get();
+    if (!reader.equals("load")) {
+      rig.admin.snapshot(tenant, table);
+    }
+    if (reader.equals("clone")) {
+      rig.admin.cloneSnapshot(tenant, clone);
+      rig.admin.deleteSnapshot(tenant);
+      rig.admin.disableTable(clone);
+    }
+
+    try {
+      rig.admin.disableTable(table);
+      rig.admin.truncateTable(table, /* preserveSplits= */ reader.equals("clone"));
+
+      // A clone without this file would not open.
+      Configuration configuration = rig.site.getConfiguration();
+      var archive =
+          new org.apache.hadoop.fs.Path(
+              CommonFSUtils.getRootDir(configuration), "archive/data/" + tenant);
+      String encodedParent = RegionInfo.encodeRegionName(parent);
+      assertThat(
+              archive
+                  .getFileSystem(configuration)
+                  .globStatus(
+                      new org.apache.hadoop.fs.Path(
+                          archive, "t/" + encodedParent + "/f/[0-9a-f]*")))
+          .hasSize(1);
+      rig.probe.catchUp();
+      assertThat(rig.probe.listLosses(tenant)).isEmpty();
+      if (reader.equals("snapshot")) {
+        rig.admin.cloneSnapshot(tenant, clone);
+      } else if (reader.equals("clone")) {
+        rig.admin.enableTable(clone);
+      } else {
+        assertThat(rig.probe.listEntries(tenant, WalEntry.BulkLoad.class)).hasSize(1);
+        return;
+      }
+      try (Table client = rig.openTable(clone)) {
+        assertThat(client.getScanner(SourceRig.FAMILY).next(10)).hasSize(puts.size());
+      }
+    } finally {
+      rig.admin.deleteSnapshots(Pattern.compile(tenant));
+    }
   }
 
   private static boolean hasRow(TableName table) throws IOException {
