@@ -34,7 +34,5 @@ Not checked: storage swaps, damage, clocks, kills of a NameNode, of ZooKeeper or
 
 ## Leads, each seen once or only read
 
-- After a split, a snapshot, a clone and a truncation, a tenant's snapshot lacked a store file, and Tallow's snapshots of the clone kept failing. Stock HBase may be the cause.
 - A MOB reference without its file, which the source cannot read either, restarts a table full without end.
-- A gap that ends after the tenant's log is final can free a region's opening too early, and so reorder a row's writes under clock skew. Read only: a lost tenant id while the shards are under pressure, and two gaps of 1 ms during one stall.
 - Sync points went back by up to 1.8 s. A drill before the baseline leaves a `drill_failed` problem.

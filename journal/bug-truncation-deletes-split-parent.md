@@ -6,3 +6,4 @@
 - **Fix.** Before a truncation, the source's master copies a split parent's file to the archive if a snapshot of the table, a clone or capture needs it (`SplitParentFiles`). A move would break the daughters if the truncation rolled back.
 - **Cost.** Such a truncation waits for the copy. The remote site's master does not do this for a promoted copy's own snapshots and clones.
 - **Test.** `UnloggedChangeIT.truncationKeepsTheFilesOfASplitParent`, whose three cases fail without the fix.
+- **On a cluster.** The reproduction, with 16 combinations of compaction, links, preserved splits and a deleted snapshot, passes (one run).
