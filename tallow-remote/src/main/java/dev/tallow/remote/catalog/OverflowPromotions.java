@@ -117,7 +117,7 @@ public final class OverflowPromotions {
   }
 
   /** Throws {@code failure}, unless it reports that the repository is full. */
-  static void requireLackOfSpace(IOException failure) throws IOException {
+  public static void requireLackOfSpace(IOException failure) throws IOException {
     if (Throwables.getCausalChain(failure).stream()
         .noneMatch(cause -> LACK_OF_SPACE.matcher(cause.toString()).find())) {
       throw failure;

@@ -173,7 +173,15 @@ public final class JobDirectory<S> {
   }
 
   String getPath(String id, String name) {
-    return root + "/jobs/" + id + "/" + name;
+    return getJobPath(id) + "/" + name;
+  }
+
+  String getJobPath(String id) {
+    return root + "/jobs/" + id;
+  }
+
+  boolean isOverflowUsed() {
+    return isOverflowUsed;
   }
 
   private String getActivePath(String id) {
@@ -198,6 +206,7 @@ public final class JobDirectory<S> {
         .map(ObjectStore.Entry::name)
         .filter(ID_FORMAT.asMatchPredicate())
         .sorted()
+        .distinct()
         .toList();
   }
 }

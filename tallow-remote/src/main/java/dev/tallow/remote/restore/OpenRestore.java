@@ -1,6 +1,7 @@
 package dev.tallow.remote.restore;
 
 import dev.tallow.common.store.UnknownOutcomeException;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.image.TenantImage;
@@ -23,6 +24,7 @@ final class OpenRestore implements Closeable {
   private @Nullable RestoreLayout layout;
   private final PinLease lease;
   private final boolean isInOverflow;
+  private volatile boolean isStagingDeleted;
 
   OpenRestore(RestoreContext context, RestoreSpec spec, Executor readExecutor) {
     this.readExecutor = readExecutor;
@@ -48,14 +50,22 @@ final class OpenRestore implements Closeable {
     return catalog;
   }
 
-  /** A job in the overflow storage needs no pin while the collector cannot commit either. */
+  /** A job needs no pin while the collector cannot commit either. */
   void maybeRenewPin() throws IOException {
     try {
       lease.maybeRenew();
     } catch (UnknownOutcomeException e) {
       if (!isInOverflow) {
-        throw e;
+        OverflowPromotions.requireLackOfSpace(e);
       }
+    }
+  }
+
+  /** Deletes the staging tables, unless this object has. */
+  void deleteStaging() throws IOException {
+    if (!isStagingDeleted) {
+      getTarget().deleteStaging(spec);
+      isStagingDeleted = true;
     }
   }
 

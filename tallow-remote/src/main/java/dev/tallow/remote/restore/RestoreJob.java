@@ -25,7 +25,9 @@ public record RestoreJob(
     long rowCount,
     long rawBytes,
     @Nullable Finish finish) {
-  static final CommitLog.StateMachine<RestoreJob, Change> MACHINE = new Machine();
+  static final CommitLog.StateMachine<RestoreJob, Change> MACHINE =
+      createMachine(
+          new RestoreJob(RestoreStatus.State.RUNNING, Phase.PREPARING, 0, Set.of(), 0, 0, null));
 
   /** The change that leads towards the next phase. */
   private static final Map<Phase, Class<? extends Change>> ADVANCING_CHANGES =
@@ -178,7 +180,12 @@ public record RestoreJob(
         state, Phase.PUBLISHING, rangeCount, loadedRanges, rowCount, rawBytes, null);
   }
 
-  private static final class Machine implements CommitLog.StateMachine<RestoreJob, Change> {
+  static CommitLog.StateMachine<RestoreJob, Change> createMachine(RestoreJob initialState) {
+    return new Machine(initialState);
+  }
+
+  private record Machine(RestoreJob initialState)
+      implements CommitLog.StateMachine<RestoreJob, Change> {
     @Override
     public Class<RestoreJob> getStateType() {
       return RestoreJob.class;
@@ -191,7 +198,7 @@ public record RestoreJob(
 
     @Override
     public RestoreJob getInitialState() {
-      return new RestoreJob(RestoreStatus.State.RUNNING, Phase.PREPARING, 0, Set.of(), 0, 0, null);
+      return initialState;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.resolve.CellTtl;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.work.Stall;
+import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.image.TenantImage;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -369,10 +370,17 @@ public final class RestoreRunner {
         null);
   }
 
+  /** While the repository is full, the job stays active, so that its pin is removed later. */
   private void cleanUp(OpenRestore restore) throws IOException {
     RestoreSpec spec = restore.getSpec();
-    restore.getCatalog().unpin(spec.id());
-    restore.getTarget().deleteStaging(spec);
+    try {
+      restore.getCatalog().unpin(spec.id());
+    } catch (IOException e) {
+      OverflowPromotions.requireLackOfSpace(e);
+      restore.deleteStaging();
+      return;
+    }
+    restore.deleteStaging();
     store.retire(spec);
     closeJob(spec.id());
   }

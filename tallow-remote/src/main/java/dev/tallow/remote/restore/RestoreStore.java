@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class RestoreStore {
 
   private final JobDirectory<RestoreSpec> directory;
+  private final @Nullable Storage overflow;
   private final Cache<String, JobLog> logs = CacheBuilder.newBuilder().maximumSize(256).build();
 
   private record JobLog(
@@ -28,8 +29,9 @@ public final class RestoreStore {
     this(storage, null);
   }
 
-  /** {@code overflow} takes new jobs while {@code storage} refuses writes. */
+  /** {@code overflow} takes new and running jobs while {@code storage} refuses writes. */
   public RestoreStore(Storage storage, @Nullable Storage overflow) {
+    this.overflow = overflow;
     this.directory = new JobDirectory<>(storage, overflow, "restores", RestoreSpec.class);
   }
 
@@ -69,11 +71,17 @@ public final class RestoreStore {
 
   /** Stores the layout unless the job has one. */
   void createLayout(String id, RestoreLayout layout) throws IOException {
-    directory.createDocument(id, "layout", layout);
+    if (getLog(id) instanceof RelocatableJob job) {
+      job.createLayout(layout);
+    } else {
+      directory.createDocument(id, "layout", layout);
+    }
   }
 
   RestoreLayout readLayout(String id) throws IOException {
-    return readDocument(id, "layout", RestoreLayout.class);
+    return getLog(id) instanceof RelocatableJob job
+        ? job.findLayout().orElseThrow(() -> createMissingError(id, "layout"))
+        : readDocument(id, "layout", RestoreLayout.class);
   }
 
   RestoreJob readRecentJob(String id) throws IOException {
@@ -103,6 +111,9 @@ public final class RestoreStore {
       deletePlan(spec.id());
     }
     directory.selectStorage(spec.id()).objects().delete(directory.getPath(spec.id(), "layout"));
+    if (getLog(spec.id()) instanceof RelocatableJob job) {
+      job.deleteRelocatedLayout();
+    }
     directory.retireJob(spec.id(), spec);
   }
 
@@ -119,11 +130,13 @@ public final class RestoreStore {
         .computeIfAbsent(
             id,
             key -> {
-              var log =
-                  directory
-                      .selectStorage(id)
-                      .logs()
-                      .open(directory.getPath(id, "log"), RestoreJob.MACHINE);
+              CommitLog<RestoreJob, RestoreJob.Change> log =
+                  overflow != null && !directory.isOverflowId(id)
+                      ? new RelocatableJob(directory, overflow, id)
+                      : directory
+                          .selectStorage(id)
+                          .logs()
+                          .open(directory.getPath(id, "log"), RestoreJob.MACHINE);
               return new JobLog(log, new GroupCommitter<>(log, RestoreJob.MACHINE));
             });
   }
@@ -132,7 +145,11 @@ public final class RestoreStore {
     try {
       return directory.selectStorage(id).readDocument(directory.getPath(id, name), type);
     } catch (FileNotFoundException e) {
-      throw new CorruptObjectException(directory.getPath(id, name), "it is missing");
+      throw createMissingError(id, name);
     }
+  }
+
+  private CorruptObjectException createMissingError(String id, String name) {
+    return new CorruptObjectException(directory.getPath(id, name), "it is missing");
   }
 }

@@ -57,7 +57,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores into targets that hold no data, while a site or the repository fails. */
 @Timeout(300)
@@ -266,9 +265,6 @@ class RestoreFaultTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a job that started in the repository stores its progress only there",
-      withExceptions = AssertionError.class)
   void runningRestoreCompletesWithAFullRepository() throws IOException {
     String id = submitRestore(RestoreRequest.Site.REMOTE);
     failsBeforeWrite = name -> true;
@@ -276,6 +272,42 @@ class RestoreFaultTest {
     assertThatCode(() -> runJobs(context)).doesNotThrowAnyException();
 
     assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.COMPLETE);
+  }
+
+  @Test
+  void otherServerContinuesARelocatedJobAndUnpinsOnceThereIsSpace() throws IOException {
+    String id = submitRestore(RestoreRequest.Site.REMOTE);
+    RestoreContext other = createContext(context.storage());
+    new RestoreRunner(other, Runnable::run).advanceJob(id);
+    failsBeforeWrite = name -> true;
+    RestoreRunner runner = new RestoreRunner(context, Runnable::run);
+    runner.loadRange(runner.listOwnedRanges().get(0));
+
+    assertThat(new Restores(other).getJob(id).progress()).isOne();
+    runJobs(other);
+    assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.COMPLETE);
+    assertThat(countPins()).isOne();
+
+    failsBeforeWrite = name -> false;
+    runJobs(other);
+    assertThat(countPins()).isZero();
+    assertThat(other.store().getDirectory().listActive()).isEmpty();
+    assertThat(new Restores(createContext(context.storage())).listJobs())
+        .extracting(RestoreStatus::state)
+        .containsExactly(RestoreStatus.State.COMPLETE);
+  }
+
+  @Test
+  void cancellationInAFullRepositoryOutlastsTheReturnOfSpace() throws IOException {
+    String id = submitRestore(RestoreRequest.Site.REMOTE);
+    failsBeforeWrite = name -> true;
+    restores.cancel(id);
+    failsBeforeWrite = name -> false;
+
+    runJobs(createContext(context.storage()));
+
+    assertThat(restores.getJob(id).state()).isEqualTo(RestoreStatus.State.CANCELLED);
+    assertThat(publishedNamespaces).isEmpty();
   }
 
   @Test
