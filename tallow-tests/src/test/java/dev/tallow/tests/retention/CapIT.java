@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** P3 and F2: whatever fails, retained log stays under the cap and every loss is reported. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
@@ -60,10 +61,13 @@ class CapIT {
   private static TrafficWorkload burst;
   private static HistoryWorkload history;
   private static RetainedBytesMonitor monitor;
+  private static AlertReceiver receiver;
+  private static List<String> alertsWithoutAgents = List.of();
 
   @BeforeAll
   static void startTenants() throws Exception {
     cli = new TallowCli(FIXTURE.getCluster().getConfigFile());
+    receiver = new AlertReceiver();
     burst =
         new TrafficWorkload(
             FIXTURE.getConnection(Site.SOURCE),
@@ -78,7 +82,7 @@ class CapIT {
   @AfterAll
   static void stopTenants() throws IOException {
     for (Closeable resource :
-        Stream.of(burst, history, monitor).filter(Objects::nonNull).toList()) {
+        Stream.of(burst, history, monitor, receiver).filter(Objects::nonNull).toList()) {
       resource.close();
     }
   }
@@ -153,6 +157,7 @@ class CapIT {
     for (String agent : agents) {
       FIXTURE.getCluster().killNode(agent);
     }
+    FIXTURE.getCluster().updateSetting("alerts.webhook", receiver.getUrl());
     long walBytes = burst.getWalBytes();
     burst.start();
     while (burst.getWalBytes() < walBytes + CAP_BYTES * 3 / 2) {
@@ -163,6 +168,7 @@ class CapIT {
     long maxArchivedBytes = CAP_BYTES / 4 + new CapBudget(CAP_BYTES).getLoanBytes();
     await().atMost(TIMEOUT).until(() -> monitor.measureArchivedWalBytes() < maxArchivedBytes);
     assertThat(listGapEvents(BURSTING, start)).isNotEmpty();
+    alertsWithoutAgents = receiver.listAlerts();
 
     for (String agent : agents) {
       FIXTURE.getCluster().startNode(agent);
@@ -189,6 +195,16 @@ class CapIT {
     FIXTURE.runJson("tenant", "resume", BURSTING);
     waitUntilCurrent();
     assertThat(listGapEvents(STEADY, start)).isEmpty();
+  }
+
+  /** Checks what {@link #pluginEnforcesTheCapWithEveryAgentDown} has recorded. */
+  @Test
+  @Order(6)
+  @ExpectedToFail(
+      value = "only agents post the source's alerts",
+      withExceptions = AssertionError.class)
+  void breachIsPostedWithEveryAgentDown() {
+    assertThat(alertsWithoutAgents).anyMatch(alert -> alert.startsWith("cap_breach FIRING"));
   }
 
   private static void archiveWals() throws Exception {

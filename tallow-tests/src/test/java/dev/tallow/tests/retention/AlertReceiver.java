@@ -1,0 +1,45 @@
+package dev.tallow.tests.retention;
+
+import com.sun.net.httpserver.HttpServer;
+import dev.tallow.operations.monitor.Alert;
+import dev.tallow.rpc.api.ApiJson;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/** A webhook on the loopback interface. */
+final class AlertReceiver implements Closeable {
+  private final List<String> alerts = new CopyOnWriteArrayList<>();
+  private final HttpServer server;
+
+  AlertReceiver() throws IOException {
+    server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            Alert alert = ApiJson.MAPPER.readValue(exchange.getRequestBody(), Alert.class);
+            alerts.add(alert.alert() + " " + alert.state());
+            exchange.sendResponseHeaders(204, -1);
+          }
+        });
+    server.start();
+  }
+
+  String getUrl() {
+    return "http://127.0.0.1:" + server.getAddress().getPort() + "/";
+  }
+
+  /** Lists each alert's name and state, oldest first. */
+  List<String> listAlerts() {
+    return List.copyOf(alerts);
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}
