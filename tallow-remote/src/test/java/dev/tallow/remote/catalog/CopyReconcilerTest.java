@@ -45,7 +45,7 @@ class CopyReconcilerTest {
   private TenantId branch;
 
   /** Accepts every change, so only the reconciler's own conditions prevent one. */
-  private static final class Namespace implements PromotedCopies {
+  static final class Namespace implements PromotedCopies {
     CopyFence fence = new CopyFence(TENANT.incarnation(), 5, true);
     OptionalInt tableCount = OptionalInt.of(1);
 

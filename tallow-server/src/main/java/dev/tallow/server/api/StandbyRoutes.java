@@ -7,6 +7,8 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
+import dev.tallow.hbase.standby.HBasePromotedCopies;
+import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
@@ -15,6 +17,7 @@ import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.failover.FailbackAbandoner;
 import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyStatus;
@@ -50,7 +53,13 @@ record StandbyRoutes(
     List<String> warnings =
         new ArrayList<>(
             new NamespaceAdapter(site.getConnection()).readWarnings(promotion.tenant()));
-    if (!catalog.open(tenant).getState().standby().isFinal()) {
+    CatalogState state = catalog.open(tenant).getState();
+    Failover failover = state.controls().failover();
+    if (failover != null && failover.phase() != Failover.Phase.PROMOTED) {
+      warnings.add(
+          "the repository is full; until it has space, the promoted copy of tenant %s gets no backup, and the status still shows its failback"
+              .formatted(tenant.name()));
+    } else if (!state.standby().isFinal()) {
       warnings.add(
           "the repository is full; until it has space, the promoted copy of tenant %s gets no backup, its source is not fenced, and the status does not show the promotion"
               .formatted(tenant.name()));
@@ -75,8 +84,13 @@ record StandbyRoutes(
             "the promoted copy of tenant %s is missing at the remote site; restore it with 'tallow restore %1$s --latest --to-namespace %1$s --keep-ttl', or run 'tallow standby failback %1$s'"
                 .formatted(tenant.name()));
       }
-      failover =
-          request.isSet("dry_run") ? failover : branches.revertFailback(tenant, precondition);
+      if (!request.isSet("dry_run")) {
+        try (HBaseStandby standby = new HBaseStandby(site)) {
+          failover =
+              new FailbackAbandoner(catalog, new HBasePromotedCopies(site, standby))
+                  .abandonFailback(tenant, precondition);
+        }
+      }
       // A branch's incarnation is the time of its promotion.
       return Promotion.of(
           tenant.name(),
