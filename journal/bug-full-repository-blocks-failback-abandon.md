@@ -7,3 +7,4 @@
 - **Open.** In `replaced`, another server may have checked the fence and be about to commit `protected`, which would lose the copy's new writes. In `freezing`, a server would freeze the copy again. Both need a record outside the repository.
 - **Cost.** A repeated request in `reverting` makes two commits.
 - **Test.** `FailbackAbandonerTest`. Its `copyBecomesWritableAfterTheSourceWasReplaced` is expected to fail.
+- **The tester's script:** passes.
