@@ -17,6 +17,12 @@ public enum PrivateField {
   SNAPSHOT_STATUS("master.procedure.SnapshotProcedure", "status"),
   STORE_COMPACTING_FILES("regionserver.HStore", "filesCompacting"),
   STORE_CONFIGURATION("regionserver.HStore", "conf"),
+  TRACKER_COLUMNS("regionserver.querymatcher.NewVersionBehaviorTracker", "columns"),
+  TRACKER_MAX_VERSIONS("regionserver.querymatcher.NewVersionBehaviorTracker", "maxVersions"),
+  TRACKER_MIN_VERSIONS("regionserver.querymatcher.NewVersionBehaviorTracker", "minVersions"),
+  TRACKER_OLDEST_TIMESTAMP("regionserver.querymatcher.NewVersionBehaviorTracker", "oldestStamp"),
+  TRACKER_RESULT_VERSIONS(
+      "regionserver.querymatcher.NewVersionBehaviorTracker", "resultMaxVersions"),
   TRUNCATION_PRESERVES_SPLITS("master.procedure.TruncateTableProcedure", "preserveSplits"),
   WRITES_ENABLED("regionserver.HRegion$WriteState", "writesEnabled");
 

@@ -41,6 +41,8 @@ import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.StoreFile;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.apache.hadoop.hbase.regionserver.querymatcher.DeleteTracker;
+import org.apache.hadoop.hbase.regionserver.querymatcher.NewVersionBehaviorTracker;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.Pair;
 import org.apache.hadoop.hbase.wal.WALEdit;
@@ -250,6 +252,20 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
     if (options.getMinVersions() > 0
         && options.getScan().getAttribute(EXPIRED_VERSIONS_ATTRIBUTE) != null) {
       options.setTTL(Long.MAX_VALUE);
+    }
+  }
+
+  @Override
+  @SuppressWarnings("deprecation")
+  public DeleteTracker postInstantiateDeleteTracker(
+      ObserverContext<RegionCoprocessorEnvironment> context, DeleteTracker tracker)
+      throws IOException {
+    try {
+      return tracker instanceof NewVersionBehaviorTracker ordered
+          ? new AppliedTombstoneTracker(ordered)
+          : tracker;
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("cannot read the limits of HBase's tracker", e);
     }
   }
 

@@ -73,7 +73,7 @@ final class RowRepair {
               ordered.negate(),
               put -> writer.getSchema().keepsDeletedCells(put.family())));
       OrderedWrites orderedWrites =
-          OrderedWrites.compute(
+          OrderedWrites.computeRepair(
               stored, visibleCells, expectedCells, ordered.and(change::concernsColumn));
       writes.addAll(orderedWrites.changes());
       rewrites.addAll(orderedWrites.rewrites());
