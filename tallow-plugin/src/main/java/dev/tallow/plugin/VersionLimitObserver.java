@@ -2,6 +2,7 @@ package dev.tallow.plugin;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
@@ -39,6 +40,15 @@ public abstract class VersionLimitObserver implements OriginalTtlObserver {
   /** Whether the region's next flush or compaction is changed. */
   protected abstract boolean limitsVersions(Store store);
 
+  /**
+   * Returns null if the flush or compaction must keep its {@link OutlivingVersions}. {@code
+   * request} is null for a flush.
+   */
+  protected @Nullable VersionDropListener createDropListener(
+      HStore store, @Nullable CompactionRequest request) {
+    return VersionDropListener.NONE;
+  }
+
   /** Receives a failure after which a flush or compaction keeps its excess versions. */
   protected void handleFailure(Throwable failure) {
     LoggerFactory.getLogger(getClass()).error("Tallow cannot apply a version limit", failure);
@@ -71,7 +81,8 @@ public abstract class VersionLimitObserver implements OriginalTtlObserver {
   @Override
   public InternalScanner preMemStoreCompactionCompact(
       ObserverContext<RegionCoprocessorEnvironment> context, Store store, InternalScanner scanner) {
-    return applyLimits(store, scanner, null);
+    // Nothing shows its commit, so the flush drops the outliving versions.
+    return applyLimits(store, scanner, null, () -> null);
   }
 
   /** Leaves {@code options} unchanged if another coprocessor has set its own limits. */
@@ -117,8 +128,16 @@ public abstract class VersionLimitObserver implements OriginalTtlObserver {
   /** Applies the limits that were lifted, or those that a later coprocessor has set instead. */
   protected final InternalScanner applyLimits(
       Store store, InternalScanner scanner, @Nullable CompactionRequest request) {
+    return applyLimits(store, scanner, request, () -> createDropListener((HStore) store, request));
+  }
+
+  private InternalScanner applyLimits(
+      Store store,
+      InternalScanner scanner,
+      @Nullable CompactionRequest request,
+      Supplier<@Nullable VersionDropListener> dropListener) {
     try {
-      return wrapScanner(store, scanner, request);
+      return wrapScanner(store, scanner, request, dropListener);
     } catch (RuntimeException | Error e) {
       handleFailure(e);
       return scanner;
@@ -126,7 +145,10 @@ public abstract class VersionLimitObserver implements OriginalTtlObserver {
   }
 
   private InternalScanner wrapScanner(
-      Store store, InternalScanner scanner, @Nullable CompactionRequest request) {
+      Store store,
+      InternalScanner scanner,
+      @Nullable CompactionRequest request,
+      Supplier<@Nullable VersionDropListener> dropListener) {
     LiftedLimits lifted = liftedLimits.remove(Thread.currentThread());
     if (lifted == null || lifted.store() != store) {
       return scanner;
@@ -143,6 +165,7 @@ public abstract class VersionLimitObserver implements OriginalTtlObserver {
             : options.getMaxVersions(),
         System.currentTimeMillis() - options.getTTL(),
         new StoredVersionTombstones((HStore) store, request),
+        dropListener.get(),
         this::handleFailure);
   }
 }

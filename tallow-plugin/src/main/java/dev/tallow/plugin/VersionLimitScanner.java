@@ -29,6 +29,10 @@ final class VersionLimitScanner extends ForwardingScanner {
   private final long oldestTimestamp;
   private final long smallestReadPoint;
   private final StoredVersionTombstones storedTombstones;
+  private final OutlivingVersions outlivingVersions;
+
+  /** Null if the {@link OutlivingVersions} must stay. */
+  private final @Nullable VersionDropListener dropListener;
 
   /**
    * KEEP_DELETED_CELLS purges no tombstone, so a covered one ends with the versions that it masks.
@@ -58,8 +62,11 @@ final class VersionLimitScanner extends ForwardingScanner {
       int maxVersions,
       long oldestTimestamp,
       StoredVersionTombstones storedTombstones,
+      @Nullable VersionDropListener dropListener,
       Consumer<Throwable> failureHandler) {
     super(input, failureHandler);
+    this.dropListener = dropListener;
+    this.outlivingVersions = new OutlivingVersions(maxVersions);
     this.storedTombstones = storedTombstones;
     this.minVersions = minVersions;
     this.maxVersions = maxVersions;
@@ -78,6 +85,9 @@ final class VersionLimitScanner extends ForwardingScanner {
   @Override
   protected void processCells(List<Cell> cells, boolean hasMore) {
     cells.removeIf(cell -> cell.getSequenceId() <= smallestReadPoint && !acceptCell(cell));
+    if (!hasMore && dropListener != null) {
+      dropListener.endOutput();
+    }
   }
 
   private boolean acceptCell(Cell cell) {
@@ -110,6 +120,7 @@ final class VersionLimitScanner extends ForwardingScanner {
     storedCount = 0;
     visibleCount = 0;
     storedTombstones.startColumn();
+    outlivingVersions.startColumn();
   }
 
   private void trackVersionTombstone(Cell cell) {
@@ -158,9 +169,24 @@ final class VersionLimitScanner extends ForwardingScanner {
     boolean accepted =
         isWithinLimits(storedCount, timestamp)
             || isWithinLimits(storedCount - storedTombstones.countMaskedPuts(put), timestamp)
-            || storedTombstones.mayBeUnmasked(put);
+            || storedTombstones.mayBeUnmasked(put)
+            || keepsOutlivingVersion(put);
     storedTombstones.addPut(timestamp);
+    outlivingVersions.addPut(put);
     return accepted;
+  }
+
+  /** Reports the excess {@code put} if it is outliving and may be dropped. */
+  private boolean keepsOutlivingVersion(Cell put) {
+    long limit = put.getTimestamp() < oldestTimestamp ? minVersions : maxVersions;
+    if (tracker != null
+        || !outlivingVersions.isOutliving(put, limit + storedTombstones.countMaskedPuts(put))) {
+      return false;
+    }
+    if (dropListener != null) {
+      dropListener.addDroppedPut(put);
+    }
+    return dropListener == null;
   }
 
   /** Keeps the visible puts, and the deleted ones that a time-range scan can return. */

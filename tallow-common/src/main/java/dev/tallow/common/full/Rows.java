@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -124,11 +125,16 @@ public final class Rows {
    * tombstone in a family with KEEP_DELETED_CELLS.
    */
   Set<ByteBuffer> listUnstableRows(TableSchema schema) {
+    // An outliving version has the mark too, and needs no tombstone.
+    return Sets.union(
+        Sets.intersection(
+            listRows(MaskedCells::isMarked), listRows(cell -> cell.type() != CellType.PUT)),
+        listRows(cell -> cell.type() != CellType.PUT && schema.keepsDeletedCells(cell.family())));
+  }
+
+  private Set<ByteBuffer> listRows(Predicate<Cell> filter) {
     return cells.stream()
-        .filter(
-            cell ->
-                MaskedCells.isMarked(cell)
-                    || (cell.type() != CellType.PUT && schema.keepsDeletedCells(cell.family())))
+        .filter(filter)
         .map(cell -> ByteBuffer.wrap(cell.row()))
         .collect(Collectors.toSet());
   }

@@ -33,6 +33,7 @@ public final class CellResolver implements CellCursor {
   private final Map<byte[], FamilyResolver> resolvers = new TreeMap<>(Arrays::compareUnsigned);
   private final @Nullable MaskedCells maskedCells;
   private final List<Purge> laterPurges;
+  private boolean keepsOutlivingVersions;
   private @Nullable FamilyResolver resolver;
   private @Nullable Cell columnStart;
   private @Nullable Cell reset;
@@ -62,6 +63,7 @@ public final class CellResolver implements CellCursor {
     this.scope = scope;
     this.input = input;
     this.rules = rules;
+    this.keepsOutlivingVersions = rules.endTime() != Long.MAX_VALUE;
     this.maskedCells =
         rules.endTime() == SNAPSHOT_END_TIME || !laterPurges.isEmpty()
             ? new MaskedCells(rules.schema(), rules.ttlTime())
@@ -84,8 +86,10 @@ public final class CellResolver implements CellCursor {
         : visible;
   }
 
-  private static CellCursor resolveAll(CellCursor raw, Rules rules) {
-    CellCursor cells = new CellResolver(raw, rules, null, List.of());
+  private static CellCursor resolveAll(
+      CellCursor raw, Rules rules, boolean keepsOutlivingVersions) {
+    CellResolver cells = new CellResolver(raw, rules, null, List.of());
+    cells.keepsOutlivingVersions = keepsOutlivingVersions;
     return rules.schema().families().stream().anyMatch(LayeredHistory::hasLayers)
         ? new LayeredHistory(cells, rules.schema())
         : cells;
@@ -102,17 +106,27 @@ public final class CellResolver implements CellCursor {
   /** As {@link #resolve(CellCursor, TableSchema, long)}, after the compactions {@code purges}. */
   public static CellCursor resolve(
       CellCursor raw, TableSchema schema, List<Purge> purges, long ttlTime) {
-    return resolveAll(raw, new Rules(schema, purges, ttlTime, Long.MAX_VALUE));
+    return resolveAll(raw, new Rules(schema, purges, ttlTime, Long.MAX_VALUE), false);
+  }
+
+  /**
+   * As {@link #resolve(CellCursor, TableSchema, List, long)}, for a copy that follows the source:
+   * the excess versions of {@link ExpiryCounter} are added.
+   */
+  public static CellCursor resolveWithOutlivingVersions(
+      CellCursor raw, TableSchema schema, List<Purge> purges, long ttlTime) {
+    return resolveAll(raw, new Rules(schema, purges, ttlTime, Long.MAX_VALUE), true);
   }
 
   /**
    * As {@link #resolve(CellCursor, TableSchema, long)}, but for a snapshot: puts keep their
-   * sequence ids, {@link MaskedCells} are added, and {@code trackers} replace the rules of
-   * NEW_VERSION_BEHAVIOR.
+   * sequence ids, {@link MaskedCells} and outliving versions are added with a mark, and {@code
+   * trackers} replace the rules of NEW_VERSION_BEHAVIOR.
    */
   public static CellCursor resolveKeepingPositions(
       CellCursor raw, TableSchema schema, long ttlTime, VersionTracker.@Nullable Factory trackers) {
-    return resolveAll(raw, new Rules(schema, List.of(), ttlTime, SNAPSHOT_END_TIME, trackers));
+    return resolveAll(
+        raw, new Rules(schema, List.of(), ttlTime, SNAPSHOT_END_TIME, trackers), true);
   }
 
   /** Returns the cells of {@code raw} that are canonical after {@code change} and not before it. */
@@ -143,13 +157,15 @@ public final class CellResolver implements CellCursor {
         return cell;
       }
       boolean canonical = accept(cell);
-      if (maskedCells != null && (canonical || isRetained(maskedCells, cell))) {
+      boolean kept =
+          canonical || (keepsOutlivingVersions && resolver != null && resolver.isOutliving(cell));
+      if (maskedCells != null && (kept || isRetained(maskedCells, cell))) {
         maskedCells.trackCell(cell);
         return canonical || rules.endTime() != SNAPSHOT_END_TIME
             ? cell
             : MaskedCells.markCell(cell);
       }
-      if (canonical) {
+      if (kept) {
         return rules.endTime() == Long.MAX_VALUE && !(resolver instanceof KeptDeletesResolver)
             ? clearPosition(cell)
             : cell;

@@ -31,6 +31,12 @@ public final class CellTtl {
         : LongMath.saturatedAdd(put.timestamp(), ttlMillis);
   }
 
+  /** As {@link #computeExpiryTime}, without the family's TTL. */
+  static long computeCellExpiryTime(Cell put) {
+    long ttlMillis = readCellTtl(put);
+    return ttlMillis == Long.MAX_VALUE ? ttlMillis : put.timestamp() + ttlMillis;
+  }
+
   /** Returns {@code cell} without a TTL; the same instance if it has none. */
   public static Cell removeTtl(Cell cell) {
     byte[] tags = removeTags(removeTags(cell.tags(), TTL_TAG_TYPE), ORIGINAL_TTL_TAG_TYPE);

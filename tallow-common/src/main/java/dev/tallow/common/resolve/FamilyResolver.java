@@ -13,6 +13,11 @@ interface FamilyResolver {
   /** Whether {@code cell}, a put or a tombstone, is canonical. */
   boolean accept(Cell cell);
 
+  /** Whether {@code cell}, which was just rejected, is an excess version that can return. */
+  default boolean isOutliving(Cell cell) {
+    return false;
+  }
+
   /** Whether {@code reset} shows that the source no longer has the tombstone {@code cell}. */
   default boolean isLostTombstone(Cell reset, Cell cell) {
     return false;

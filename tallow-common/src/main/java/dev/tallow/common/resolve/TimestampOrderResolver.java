@@ -24,6 +24,7 @@ final class TimestampOrderResolver implements FamilyResolver {
   private final List<Purge> purges;
   private final VersionCounter visibleVersions;
   private final VersionCounter storedVersions;
+  private final ExpiryCounter expiries;
   private final RangeTombstones<Long> familyTombstones = new RangeTombstones<>();
   private final Map<Long, Long> familyVersionLimits = new TreeMap<>();
   private long columnLimit;
@@ -32,6 +33,7 @@ final class TimestampOrderResolver implements FamilyResolver {
   private boolean belowExpiredTombstone;
   private long expiredFamilyTimestamp;
   private @Nullable Cell previous;
+  private @Nullable Cell outlivingPut;
 
   TimestampOrderResolver(TableSchema.Family family, List<Purge> purges, long ttlTime) {
     this.family = family;
@@ -41,6 +43,7 @@ final class TimestampOrderResolver implements FamilyResolver {
             .sorted(Comparator.comparingLong(Purge::commitTime))
             .toList();
     this.visibleVersions = new VersionCounter(family, ttlTime);
+    this.expiries = new ExpiryCounter(family.maxVersions());
     this.storedVersions = new VersionCounter(family, ttlTime);
   }
 
@@ -55,6 +58,7 @@ final class TimestampOrderResolver implements FamilyResolver {
   public void startColumn() {
     visibleVersions.reset();
     storedVersions.reset();
+    expiries.reset();
     columnLimit = NO_TOMBSTONE;
     versionLimit = NO_TOMBSTONE;
     belowExpiredTombstone = false;
@@ -63,6 +67,7 @@ final class TimestampOrderResolver implements FamilyResolver {
 
   @Override
   public boolean accept(Cell cell) {
+    outlivingPut = null;
     if (family.minVersions() == 0 && visibleVersions.isExpired(cell.timestamp())) {
       return false;
     }
@@ -73,6 +78,11 @@ final class TimestampOrderResolver implements FamilyResolver {
     }
     previous = cell;
     return cell.type() == CellType.PUT ? acceptPut(cell) : acceptTombstone(cell);
+  }
+
+  @Override
+  public boolean isOutliving(Cell cell) {
+    return cell.equals(outlivingPut);
   }
 
   @Override
@@ -103,6 +113,7 @@ final class TimestampOrderResolver implements FamilyResolver {
     long timestamp = put.timestamp();
     if (!isMasked(put)) {
       storedVersions.countVersion(timestamp);
+      outlivingPut = expiries.countPut(put, visibleVersions.getLimit(timestamp)) ? put : null;
       return visibleVersions.countVersion(timestamp);
     }
     return family.keepDeleted() != TableSchema.KeepDeleted.FALSE

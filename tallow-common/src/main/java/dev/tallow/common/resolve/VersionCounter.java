@@ -32,6 +32,11 @@ final class VersionCounter {
     return count < family.maxVersions() && (count < family.minVersions() || !isExpired(timestamp));
   }
 
+  /** Returns how many versions a column keeps down to {@code timestamp}. */
+  int getLimit(long timestamp) {
+    return isExpired(timestamp) ? family.minVersions() : family.maxVersions();
+  }
+
   boolean isExpired(long timestamp) {
     return timestamp < oldestTimestamp;
   }

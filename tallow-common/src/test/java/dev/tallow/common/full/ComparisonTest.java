@@ -85,6 +85,29 @@ class ComparisonTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"2, false", "3, true"})
+  void rowWithAnOutlivingVersionIsCompared(long chainTimestamp, boolean expected)
+      throws IOException {
+    byte[] ttlTag = {0, 9, 8, 0, 0, 0, 1, 0, 0, 0, 0};
+    List<Cell> stored =
+        List.of(
+            new Cell(NAME, NAME, NAME, 2, CellType.PUT, NAME, ttlTag, 0, 0),
+            new Cell(NAME, NAME, NAME, 1, CellType.PUT, NAME, Cell.EMPTY, 0, 0));
+    Rows snapshot =
+        Rows.read(
+            CellResolver.resolveKeepingPositions(CellCursor.of(stored), PLAIN, CUT, null),
+            Long.MAX_VALUE);
+    Rows chain =
+        new Rows(
+            List.of(new Cell(NAME, NAME, NAME, chainTimestamp, CellType.PUT, NAME, ttlTag, 0, 0)));
+    Comparison comparison =
+        new Comparison(new Candidate(chain, false, true, List.of()), () -> chain);
+
+    assertThat(snapshot.getCells()).hasSize(2);
+    assertThat(comparison.contradictsChain(snapshot, PLAIN, CUT, NO_HISTORY)).isEqualTo(expected);
+  }
+
+  @ParameterizedTest
   @EnumSource(names = {"DELETE_VERSION", "DELETE_FAMILY_VERSION"})
   void versionThatADeleteUncoveredAndACompactionDroppedIsNoMismatch(CellType type)
       throws IOException {

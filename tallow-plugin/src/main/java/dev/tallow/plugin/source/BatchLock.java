@@ -54,6 +54,17 @@ final class BatchLock {
     }
   }
 
+  /** Runs {@code action} without concurrent writes. Waits for as long as those take. */
+  void runExclusive(Hook action) throws Exception {
+    lock.writeLock().lockInterruptibly();
+    try {
+      region.getMVCC().await();
+      action.run();
+    } finally {
+      lock.writeLock().unlock();
+    }
+  }
+
   /** Makes each shared hold of this thread exclusive, also that of an enclosing batch. */
   void upgradeToExclusive() throws InterruptedException, RegionTooBusyException {
     int holdCount = lock.getReadHoldCount();

@@ -26,10 +26,10 @@ import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
 
 /**
- * The puts of one column that exist at the source just before a version delete, or as {@link
- * OrderedColumns} computes them. The source may have discarded older versions, which a replay of
- * the delete would expose. Resets are an attribute of the delete's WAL key, so they are durable
- * with it.
+ * The puts of one column that exist at the source just before a version delete, after {@link
+ * DroppedVersions}, or as {@link OrderedColumns} computes them. The source may have discarded older
+ * versions, which a replay of the delete would expose. Resets are an attribute of the delete's WAL
+ * key, so they are durable with it.
  */
 public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell> survivors) {
   private static final String ATTRIBUTE = "tallow.resets";
@@ -55,6 +55,10 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
       if (byteCount > MAX_ATTRIBUTE_BYTES) {
         throw new IOException("one batch resets more than " + MAX_ATTRIBUTE_BYTES + " bytes");
       }
+    }
+
+    long getByteCount() {
+      return byteCount;
     }
 
     void attachTo(WALKey key) throws IOException {
@@ -138,7 +142,7 @@ public record ColumnReset(byte[] row, byte[] family, byte[] qualifier, List<Cell
     }
   }
 
-  private static ColumnReset readColumn(HStore store, StoredRow row, Cell column, int deleteCount)
+  static ColumnReset readColumn(HStore store, StoredRow row, Cell column, int deleteCount)
       throws IOException {
     byte[] qualifier = CellUtil.cloneQualifier(column);
     // A cell's own TTL can later uncover versions below those that the deletes leave visible.

@@ -20,6 +20,9 @@ final class PendingChanges {
   private static final String PURGE = ".purge.";
   private static final String FAILURE = ".failure.";
 
+  /** Earlier plugins take it for a failed purge, which has the same effect. */
+  private static final String VERSION_DROP = FAILURE + "drop.";
+
   private final RecordDirectory records;
   private final String region;
 
@@ -40,7 +43,7 @@ final class PendingChanges {
    *
    * @param releasedFiles the loaded files that the cleaner released at the cap
    * @param lossCauses one for each record that is damaged, precedes a reset of the spool, or is of
-   *     a failed purge
+   *     a failed purge or an unlogged drop
    */
   record Content(
       List<LoadIntent> loads,
@@ -82,6 +85,15 @@ final class PendingChanges {
     records.delete(getName(FAILURE, "purge"));
   }
 
+  /** Records that the region may lack versions that the log has; see {@link DroppedVersions}. */
+  void addVersionDrop(String id) throws IOException {
+    records.createRecord(getName(VERSION_DROP, id), output -> {});
+  }
+
+  void removeVersionDrop(String id) throws IOException {
+    records.delete(getName(VERSION_DROP, id));
+  }
+
   Content read(ControlDirectory control) throws IOException {
     Content content =
         new Content(new ArrayList<>(), new TreeSet<>(), new ArrayList<>(), new TreeSet<>());
@@ -103,6 +115,8 @@ final class PendingChanges {
           <= records.findModificationTime(ControlDirectory.RESET).orElse(0)) {
         String reset = SpoolContinuity.describeReset(control.readResetTime());
         content.lossCauses().add("the record %s may be outdated: %s".formatted(name, reset));
+      } else if (name.startsWith(getName(VERSION_DROP, ""))) {
+        content.lossCauses().add("a region closed before it logged the versions that it dropped");
       } else if (name.startsWith(getName(FAILURE, ""))) {
         content.lossCauses().add("a region reopened with the output of a failed major compaction");
       } else if (name.startsWith(getName(LOAD, ""))) {

@@ -250,6 +250,12 @@ final class PurgeRecorder extends ForwardingScanner {
   }
 
   private boolean holdsInputFiles() throws ReflectiveOperationException {
+    return holdsInputFiles(store, request);
+  }
+
+  /** Whether the compaction has neither committed nor failed. */
+  static boolean holdsInputFiles(HStore store, CompactionRequest request)
+      throws ReflectiveOperationException {
     Field field = PrivateField.STORE_COMPACTING_FILES.getField();
     List<?> files = (List<?>) field.get(store);
     synchronized (files) {

@@ -1,11 +1,13 @@
 package dev.tallow.plugin.source;
 
+import java.io.IOException;
 import java.util.Arrays;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
+import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /**
@@ -33,6 +35,18 @@ public final class RegionFence {
       throw new DoNotRetryIOException(
           "region %s has opened since the revert located it"
               .formatted(region.getRegionInfo().getEncodedName()));
+    }
+  }
+
+  /** A failback loads the tables whose names are too long for a clone. */
+  static boolean isFailbackLoad(RegionServerServices services, String namespace)
+      throws DoNotRetryIOException {
+    try {
+      return ClusterFlags.isReplacerCall()
+          && new ClusterFlags(services.getConfiguration()).isReplaceable(namespace);
+    } catch (IOException | RuntimeException | Error e) {
+      throw new DoNotRetryIOException(
+          "cannot tell whether a failback is replacing namespace " + namespace, e);
     }
   }
 

@@ -5,9 +5,9 @@ import dev.tallow.plugin.CompactionOptions;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.InMemoryFlushSuspension;
 import dev.tallow.plugin.LoadedFamilies;
+import dev.tallow.plugin.VersionDropListener;
 import dev.tallow.plugin.VersionLimitObserver;
 import dev.tallow.plugin.standby.SnapshotFlush;
-import java.io.IOException;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -67,6 +67,7 @@ final class RegionHooks extends VersionLimitObserver {
 
   private final StoreFileChanges fileChanges;
   private final OrderedColumns orderedColumns;
+  private final DroppedVersions droppedVersions;
   private final CompactedFiles compactedFiles = new CompactedFiles();
   private final InMemoryFlushSuspension flushSuspension = new InMemoryFlushSuspension();
   private final boolean hasMetaFamily;
@@ -88,6 +89,7 @@ final class RegionHooks extends VersionLimitObserver {
     this.batchLock = new BatchLock(region, this::acquireLock);
     this.orderedColumns = new OrderedColumns(region);
     this.fileChanges = new StoreFileChanges(region, services, this::getRecorder);
+    this.droppedVersions = new DroppedVersions(region, this::getRecorder, batchLock, fileChanges);
   }
 
   /** The loss is recorded before HBase applies the edit, which a flush may then make durable. */
@@ -131,6 +133,7 @@ final class RegionHooks extends VersionLimitObserver {
   public void preClose(ObserverContext<RegionCoprocessorEnvironment> context, boolean abort) {
     if (!abort) {
       fileChanges.completeRecovery();
+      Hook.runGuarded(droppedVersions::beginClose, this::recordLoss);
       runIfEnabled(() -> compactedFiles.beginClose(region));
     }
   }
@@ -271,6 +274,12 @@ final class RegionHooks extends VersionLimitObserver {
   }
 
   @Override
+  protected @Nullable VersionDropListener createDropListener(
+      HStore store, @Nullable CompactionRequest request) {
+    return droppedVersions.createListener(store, request);
+  }
+
+  @Override
   protected void handleFailure(Throwable failure) {
     Hook.recordFailure(failure, this::recordLoss);
   }
@@ -392,7 +401,7 @@ final class RegionHooks extends VersionLimitObserver {
   public void preBulkLoadHFile(
       ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files)
       throws DoNotRetryIOException {
-    if (!isFailbackLoad()) {
+    if (!RegionFence.isFailbackLoad(services, namespace)) {
       checkFence();
     }
     if (isEnabled()) {
@@ -402,17 +411,6 @@ final class RegionHooks extends VersionLimitObserver {
           this::recordLoss);
     }
     runIfEnabled(fileChanges::beginLoad);
-  }
-
-  /** A failback loads the tables whose names are too long for a clone. */
-  private boolean isFailbackLoad() throws DoNotRetryIOException {
-    try {
-      return ClusterFlags.isReplacerCall()
-          && new ClusterFlags(services.getConfiguration()).isReplaceable(namespace);
-    } catch (IOException | RuntimeException | Error e) {
-      throw new DoNotRetryIOException(
-          "cannot tell whether a failback is replacing namespace " + namespace, e);
-    }
   }
 
   private void checkFence() throws DoNotRetryIOException {

@@ -150,14 +150,19 @@ final class RegionRecovery {
     }
     if (!loads.isEmpty()) {
       // These markers lie far above the ids of their files, and no later epoch may reuse their ids.
-      Configuration configuration = region.getReadOnlyConfiguration();
-      WALSplitUtil.writeRegionSequenceIdFile(
-          CommonFSUtils.getWALFileSystem(configuration),
-          region.getWALRegionDir(),
-          region.getMVCC().getWritePoint());
+      reserveSequenceIds(region);
     }
     recorder.clearPendingChanges(info);
     return loads;
+  }
+
+  /** After a crash, HBase would reuse the ids that only markers had. */
+  static void reserveSequenceIds(HRegion region) throws IOException {
+    Configuration configuration = region.getReadOnlyConfiguration();
+    WALSplitUtil.writeRegionSequenceIdFile(
+        CommonFSUtils.getWALFileSystem(configuration),
+        region.getWALRegionDir(),
+        region.getMVCC().getWritePoint());
   }
 
   private void recordLoss(String cause) {

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.OutlivingVersions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,8 +66,8 @@ final class StoredRow implements AutoCloseable {
   }
 
   /**
-   * Returns the newest {@code maxCount} puts that no tombstone masks. Calls must have ascending
-   * qualifiers.
+   * Returns the newest {@code maxCount} puts that no tombstone masks, and the older ones that their
+   * TTLs can bring among those. Calls must have ascending qualifiers.
    *
    * @throws IOException if they exceed {@code maxBytes}
    */
@@ -79,17 +80,21 @@ final class StoredRow implements AutoCloseable {
     heap.reseek(column);
     List<Cell> versions = new ArrayList<>();
     long byteCount = 0;
-    while (versions.size() < maxCount && isAtColumn(column)) {
+    OutlivingVersions outliving = new OutlivingVersions(maxCount);
+    while ((versions.size() < maxCount || outliving.canUncoverPuts(maxCount))
+        && isAtColumn(column)) {
       Cell cell = heap.next();
       MatchCode code = matcher.match(cell);
-      if (code == MatchCode.INCLUDE) {
+      if (code == MatchCode.INCLUDE
+          && (versions.size() < maxCount || outliving.isOutliving(cell, maxCount))) {
+        outliving.addPut(cell);
         Cell version = copyWithValue(store, cell);
         versions.add(version);
         byteCount += version.getSerializedSize();
         if (byteCount > maxBytes) {
           throw new IOException("one column's versions exceed " + maxBytes + " bytes");
         }
-      } else if (code != MatchCode.SKIP) {
+      } else if (code != MatchCode.SKIP && code != MatchCode.INCLUDE) {
         break;
       }
     }

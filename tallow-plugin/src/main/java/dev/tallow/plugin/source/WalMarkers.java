@@ -18,6 +18,7 @@ import org.apache.hadoop.hbase.wal.WALKeyImpl;
 /** Writes the plugin's own WAL markers. HBase's recovery skips them. */
 public final class WalMarkers {
   private static final byte[] WRITE = Bytes.toBytes("TALLOW::WRITE");
+  private static final byte[] RESETS = Bytes.toBytes("TALLOW::RESETS");
 
   private WalMarkers() {}
 
@@ -55,17 +56,37 @@ public final class WalMarkers {
   static void appendMarker(
       WAL wal, RegionInfo info, MultiVersionConcurrencyControl mvcc, byte[] qualifier, byte[] value)
       throws IOException {
-    long now = System.currentTimeMillis();
+    appendMarker(wal, info, createKey(info, mvcc), qualifier, value);
+  }
+
+  /** Appends a marker whose only content is {@code resets}, and syncs it. */
+  static void appendResets(HRegion region, ColumnReset.Attribute resets) throws IOException {
+    WALKeyImpl key = createKey(region.getRegionInfo(), region.getMVCC());
+    resets.attachTo(key);
+    appendMarker(region.getWAL(), region.getRegionInfo(), key, RESETS, RESETS);
+  }
+
+  private static WALKeyImpl createKey(RegionInfo info, MultiVersionConcurrencyControl mvcc) {
+    return new WALKeyImpl(
+        info.getEncodedNameAsBytes(), info.getTable(), System.currentTimeMillis(), mvcc);
+  }
+
+  private static void appendMarker(
+      WAL wal, RegionInfo info, WALKeyImpl key, byte[] qualifier, byte[] value) throws IOException {
     WALEdit edit = new WALEdit();
     edit.add(
-        new KeyValue(WALEdit.getRowForRegion(info), WALEdit.METAFAMILY, qualifier, now, value),
+        new KeyValue(
+            WALEdit.getRowForRegion(info),
+            WALEdit.METAFAMILY,
+            qualifier,
+            key.getWriteTime(),
+            value),
         WALEdit.METAFAMILY);
-    WALKeyImpl key = new WALKeyImpl(info.getEncodedNameAsBytes(), info.getTable(), now, mvcc);
     try {
       wal.sync(wal.appendMarker(info, key, edit));
     } finally {
       if (key.getWriteEntry() != null) {
-        mvcc.complete(key.getWriteEntry());
+        key.getMvcc().complete(key.getWriteEntry());
       }
     }
   }

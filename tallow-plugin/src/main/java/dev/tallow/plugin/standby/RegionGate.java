@@ -43,6 +43,11 @@ final class RegionGate {
     return fence;
   }
 
+  /** Does not wait for the master, so it is true until the fence has been read. */
+  boolean mayBeStandby() {
+    return !loaded || Fence.isStandby(fence);
+  }
+
   /** Returns a fence that was read within the last few seconds. */
   @Nullable Fence getRecentFence(RegionCoprocessorEnvironment region) throws IOException {
     synchronized (loadLock) {

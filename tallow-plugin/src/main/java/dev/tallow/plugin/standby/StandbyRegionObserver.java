@@ -9,6 +9,7 @@ import dev.tallow.plugin.InMemoryFlushSuspension;
 import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.RegionProbeService;
+import dev.tallow.plugin.VersionDropListener;
 import dev.tallow.plugin.VersionLimitObserver;
 import dev.tallow.plugin.WalSplitMode;
 import dev.tallow.plugin.source.CellTypes;
@@ -32,6 +33,7 @@ import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.FlushLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.Region;
@@ -273,6 +275,13 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   @Override
   protected boolean limitsVersions(Store store) {
     return !store.getTableName().isSystemTable();
+  }
+
+  /** A standby drops such a version when the log says that the source has. */
+  @Override
+  protected @Nullable VersionDropListener createDropListener(
+      HStore store, @Nullable CompactionRequest request) {
+    return gate.mayBeStandby() ? null : VersionDropListener.NONE;
   }
 
   @Override

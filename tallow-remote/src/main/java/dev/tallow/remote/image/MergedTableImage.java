@@ -9,6 +9,7 @@ import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.SourceFile;
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.common.resolve.MaskedCells;
 import dev.tallow.common.store.LogPart;
 import dev.tallow.common.store.SpillFile;
@@ -133,6 +134,15 @@ final class MergedTableImage implements TenantImage.TableImage {
   @Override
   public CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException {
     return history.resolve(readHistory(range, span), getSchema(), range, ttlTime);
+  }
+
+  @Override
+  public CellCursor readForStandby(KeyRange range, KeyRange span, long ttlTime) throws IOException {
+    return CellResolver.resolveWithOutlivingVersions(
+        history.applyEarlierRules(readHistory(range, span), range, ttlTime),
+        getSchema(),
+        history.listPurges(range),
+        ttlTime);
   }
 
   @Override

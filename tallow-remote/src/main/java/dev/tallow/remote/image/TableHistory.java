@@ -170,6 +170,11 @@ final class TableHistory {
    * discarded, as if a compaction had run just before each change of rules.
    */
   CellCursor resolve(CellCursor raw, TableSchema finalSchema, KeyRange range, long ttlTime) {
+    return CellResolver.resolve(
+        applyEarlierRules(raw, range, ttlTime), finalSchema, listPurges(range), ttlTime);
+  }
+
+  CellCursor applyEarlierRules(CellCursor raw, KeyRange range, long ttlTime) {
     CellCursor cells = raw;
     for (RuleChange change : ruleChanges) {
       Operation.UncoverCells store = change.store();
@@ -188,7 +193,7 @@ final class TableHistory {
         cells = new CellResolver(cells, rules, store == null ? null : store::contains, laterPurges);
       }
     }
-    return CellResolver.resolve(cells, finalSchema, listPurges(range), ttlTime);
+    return cells;
   }
 
   List<Purge> listPurges(KeyRange range) {

@@ -63,6 +63,9 @@ public interface TenantImage extends Closeable {
      */
     CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException;
 
+    /** As {@link #read}, with the excess versions that a cell's own TTL can uncover later. */
+    CellCursor readForStandby(KeyRange range, KeyRange span, long ttlTime) throws IOException;
+
     /** Returns the cells from which {@link #read} selects, with the deleted and expired ones. */
     CellCursor readHistory(KeyRange range, KeyRange span) throws IOException;
 

@@ -217,8 +217,8 @@ record LaterChanges(
         repeated.add(put);
       }
     }
-    // Something caused the reset, so one of these puts was written again with the same value.
-    return repeated.size() == entry.size() - 1 ? Set.of() : repeated;
+    // A write caused such a reset, so one of these puts was written again with the same value.
+    return newVersionBehavior && repeated.size() == entry.size() - 1 ? Set.of() : repeated;
   }
 
   private static void addValues(List<Cell> cells, Map<Long, Set<ByteBuffer>> values) {

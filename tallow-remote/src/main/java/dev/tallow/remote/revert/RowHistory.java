@@ -2,6 +2,7 @@ package dev.tallow.remote.revert;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.TableSchema;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -34,9 +35,11 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
       List<Cell> uncovered,
       boolean isOversized) {
     /** Whether the range wrote a put, or deleted or masked one that it did not write. */
-    private boolean isChanged(Set<byte[]> clearedFamilies) {
-      if (!earlier.isEmpty() || isOversized) {
-        return !revertedLog.isEmpty() || clearedFamilies.contains(family);
+    private boolean isChanged(Set<byte[]> clearedFamilies, TableSchema schema) {
+      boolean hasWrites = hasRevertedWrites(schema);
+      if (!earlier.isEmpty() || isOversized || !hasWrites) {
+        return hasWrites
+            || (clearedFamilies.contains(family) && (!earlier.isEmpty() || isOversized));
       }
       List<Cell> tombstones = Tombstones.listTombstones(revertedLog);
       return revertedLog.stream().anyMatch(cell -> cell.type() == CellType.PUT)
@@ -46,10 +49,27 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
                       cell.type() == CellType.PUT
                           && Tombstones.isMasked(cell.timestamp(), tombstones));
     }
+
+    /** Under the default rules, a reset without a tombstone follows a flush or compaction. */
+    private boolean hasRevertedWrites(TableSchema schema) {
+      Set<Cell> resets = new TreeSet<>(Cell::compareCommitOrder);
+      if (!isOversized
+          && schema.findFamily(family).filter(TableSchema.Family::newVersionBehavior).isEmpty()) {
+        revertedLog.stream()
+            .filter(cell -> cell.type() == CellType.COLUMN_RESET)
+            .forEach(resets::add);
+      }
+      return revertedLog.stream()
+          .anyMatch(cell -> Tombstones.isTombstone(cell) || !resets.contains(cell));
+    }
   }
 
   /** Selects the changed columns; a drop or truncation has emptied {@code clearedFamilies}. */
-  static RowHistory of(RowSlice slice, Set<byte[]> clearedFamilies, Predicate<Cell> isUncovered) {
+  static RowHistory of(
+      RowSlice slice,
+      TableSchema schema,
+      Set<byte[]> clearedFamilies,
+      Predicate<Cell> isUncovered) {
     List<Cell> earlier = slice.earlier.list;
     // An oversized column's first cell shows that the range changed it.
     List<Cell> revertedLog = new ArrayList<>(slice.reverted.list);
@@ -77,7 +97,7 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
               laterCells.listCells(key.family(), key.qualifier()),
               uncoveredCells.listCells(key.family(), key.qualifier()),
               oversizedColumns.contains(key));
-      if (column.isChanged(clearedFamilies)) {
+      if (column.isChanged(clearedFamilies, schema)) {
         columns.add(column);
       }
     }

@@ -43,7 +43,8 @@ final class RowRepair {
 
   private static Map<RowChange, List<Cell>> readExpectedCells(
       TenantImage.TableImage image, List<RowChange> changes, KeyRange span) throws IOException {
-    return RowChange.collectCells(changes, image.read(RowChange.getSpan(changes), span, 0));
+    return RowChange.collectCells(
+        changes, image.readForStandby(RowChange.getSpan(changes), span, 0));
   }
 
   private static void writeExpectedCells(

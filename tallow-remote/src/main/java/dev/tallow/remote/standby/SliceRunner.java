@@ -88,7 +88,7 @@ final class SliceRunner implements Closeable {
     try (var unused = StepInput.reserveImageHeap()) {
       replica.loadCells(
           range.destination(),
-          CellCursors.map(table.read(rows, span, cut), writer::trackTombstone));
+          CellCursors.map(table.readForStandby(rows, span, cut), writer::trackTombstone));
     }
     if (Arrays.equals(rows.end(), span.end())) {
       table.releaseSpans(span::equals);

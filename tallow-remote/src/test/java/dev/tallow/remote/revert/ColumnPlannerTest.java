@@ -175,6 +175,36 @@ class ColumnPlannerTest {
   }
 
   @Test
+  void resetAfterAFlushIsNeitherARevertedNorALaterWrite() {
+    byte[] survivors = ColumnResets.encodeSurvivors(new long[] {60});
+    Cell put = createPut(60, 1);
+    List<Cell> reset =
+        List.of(
+            new Cell(
+                NAME,
+                NAME,
+                NAME,
+                Long.MAX_VALUE,
+                CellType.COLUMN_RESET,
+                survivors,
+                Cell.EMPTY,
+                110,
+                2),
+            put.withPosition(110, 2));
+    List<Cell> puts = List.of(put);
+
+    RowRevert plan =
+        ColumnPlanner.planRow(
+            createHistory(List.of(), puts, reset),
+            new RevertTarget.CurrentRow(puts, puts),
+            SCHEMA,
+            BOUNDS);
+
+    assertThat(plan.columns().get(0).deletedTimestamps()).containsExactly(60L);
+    assertThat(createHistory(puts, reset, List.of()).columns()).isEmpty();
+  }
+
+  @Test
   void rowOfManyFamilyTombstonesIsRefusedByName() {
     List<Cell> cells = Collections.nCopies(1_500_000, createTombstone(CellType.DELETE_FAMILY, 60));
 
@@ -190,7 +220,10 @@ class ColumnPlannerTest {
           new RowSlice.Readers(
               openReader(earlier), openReader(reverted), List.of(openReader(later)));
       return RowHistory.of(
-          new RowSlice(NAME, null, readers), new TreeSet<>(Arrays::compareUnsigned), cell -> false);
+          new RowSlice(NAME, null, readers),
+          SCHEMA,
+          new TreeSet<>(Arrays::compareUnsigned),
+          cell -> false);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -111,7 +111,7 @@ class ClosedWalTest {
             }));
   }
 
-  private static RegionServerServices createServices(Configuration configuration) {
+  static RegionServerServices createServices(Configuration configuration) {
     return Reflection.newProxy(
         RegionServerServices.class,
         (proxy, method, arguments) ->

@@ -30,9 +30,9 @@ class ExpiredVersionTest {
 
   @Test
   @ExpectedToFail(
-      value = "the log lacks the versions that a flush drops",
+      value = "HBase drops an overwritten put before any hook sees it",
       withExceptions = AssertionError.class)
-  void logOmitsAVersionThatAFlushDroppedBelowAnExpiringOne(@TempDir Path directory)
+  void logOmitsAPutThatAnExpiringOneWithItsTimestampOverwrote(@TempDir Path directory)
       throws IOException {
     try (Closer resources = Closer.create()) {
       HRegion region =
@@ -41,8 +41,10 @@ class ExpiredVersionTest {
       long now = System.currentTimeMillis();
       Tag[] ttl = {new ArrayBackedTag(TagType.TTL_TAG_TYPE, Bytes.toBytes(TTL_MILLIS))};
       List<KeyValue> puts =
-          List.of(new KeyValue(KEY, KEY, KEY, now, KEY, ttl), new KeyValue(KEY, KEY, KEY, 1, KEY));
-      region.put(new Put(KEY).add(puts.get(0)).add(puts.get(1)));
+          List.of(
+              new KeyValue(KEY, KEY, KEY, now, KEY, ttl), new KeyValue(KEY, KEY, KEY, now, KEY));
+      region.put(new Put(KEY).add(puts.get(1)));
+      region.put(new Put(KEY).add(puts.get(0)));
       region.flush(true);
       EnvironmentEdgeManager.injectEdge(() -> System.currentTimeMillis() + 2 * TTL_MILLIS);
       resources.register(EnvironmentEdgeManager::reset);
