@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FullSimulationTest extends FullSimulationTestBase {
   @ParameterizedTest
@@ -49,6 +50,25 @@ class FullSimulationTest extends FullSimulationTestBase {
     simulation.step();
     assertThat(simulation.source.snapshots).isEmpty();
     assertThat(listEventTypes()).doesNotContain("chain_mismatch");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a full needs every cell of every table",
+      withExceptions = AssertionError.class)
+  void fullCompletesDespiteACellThatTheSourceCannotRead() throws Exception {
+    start(1, Map.of());
+    putRows(table, 10, 1, 10);
+    putRows(simulation.source.getTable("acme", "damaged"), 1, 1, 10);
+    simulation.source.damagedTables.add("damaged");
+    Backup full = catalog.startFull(Backup.Reason.OPERATOR, false);
+
+    for (int stepCount = 0; stepCount < 100; stepCount++) {
+      simulation.step();
+    }
+
+    assertThat(catalog.refresh().findBackup(full.id()).orElseThrow().state())
+        .isEqualTo(Backup.State.COMPLETE);
   }
 
   @Test

@@ -40,6 +40,10 @@ final class SimulatedSource implements SnapshotSource {
   Runnable afterSnapshot = () -> {};
   final Set<String> offlineTenants = new HashSet<>();
   final Set<String> unreadableSnapshots = new HashSet<>();
+
+  /** The tables with a cell whose file every snapshot lacks. */
+  final Set<String> damagedTables = new HashSet<>();
+
   int snapshotCount;
   int rangeCount = 2;
   int ttlSeconds = Integer.MAX_VALUE;
@@ -136,7 +140,8 @@ final class SimulatedSource implements SnapshotSource {
   @Override
   public CellCursor readSnapshot(String snapshotName, KeyRange keys, long ttlTime)
       throws FileNotFoundException {
-    if (!snapshots.containsKey(snapshotName)) {
+    if (!snapshots.containsKey(snapshotName)
+        || damagedTables.contains(snapshots.get(snapshotName).table())) {
       throw new FileNotFoundException(snapshotName);
     }
     return CellCursors.map(
