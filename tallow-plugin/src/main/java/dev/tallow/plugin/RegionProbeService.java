@@ -50,11 +50,15 @@ public final class RegionProbeService {
     return Result.create(List.of(new KeyValue(probe.getRow(), name, name, value)));
   }
 
+  static boolean isProbeAttribute(String name) {
+    return name.startsWith(ATTRIBUTE_PREFIX);
+  }
+
   /** The region runs every observer, so the caller needs the permissions of a read. */
   private static byte[] handleRequest(Region region, byte[] request) throws IOException {
     DataInputStream input = new DataInputStream(new ByteArrayInputStream(request));
     String attribute = input.readUTF();
-    if (!attribute.startsWith(ATTRIBUTE_PREFIX)) {
+    if (!isProbeAttribute(attribute)) {
       throw new DoNotRetryIOException(
           "probe attribute %s lacks the prefix %s".formatted(attribute, ATTRIBUTE_PREFIX));
     }

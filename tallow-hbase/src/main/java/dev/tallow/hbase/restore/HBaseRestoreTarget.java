@@ -14,6 +14,7 @@ import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.TableAdapter;
+import dev.tallow.plugin.LoadingTable;
 import dev.tallow.plugin.source.StoreFileLinks;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.restore.RestoreRequest;
@@ -194,6 +195,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
                         spec.request().site() == RestoreRequest.Site.SOURCE
                             ? TableAdapter.Purpose.SOURCE_SERVING
                             : TableAdapter.Purpose.REMOTE_SERVING);
+            if (marked && !canCloneFiles(spec, index)) {
+              serving = LoadingTable.addMarker(serving, getTargetName(spec, index));
+            }
             admin.modifyTable(marked ? getMarker(spec, index).addTo(serving) : serving);
             Procedures.waitForProcedure(
                 admin,
@@ -324,6 +328,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     }
     if (!canCloneFiles(spec, index) && (enabled || !admin.isTableDisabled(target))) {
       loader.loadKeptFiles(getStagingName(spec, index), target);
+      for (var family : LoadingTable.removeMarkers(admin.getDescriptor(target))) {
+        Procedures.waitForProcedure(admin, admin.modifyColumnFamilyAsync(target, family));
+      }
     }
     if (!enabled && !admin.isTableDisabled(target)) {
       admin.disableTable(target);

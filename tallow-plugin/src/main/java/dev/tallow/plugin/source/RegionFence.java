@@ -1,18 +1,23 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.LoadingTable;
 import java.io.IOException;
 import java.util.Arrays;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.Query;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a revert's write to one opening of one region. HBase's client would otherwise deliver it to
- * any table of that name, also after a truncation, a drop or a snapshot restore.
+ * Decides which requests a region refuses.
+ *
+ * <p>A revert's write is bound to one opening of one region. HBase's client would otherwise deliver
+ * it to any table of that name, also after a truncation, a drop or a snapshot restore.
  */
 public final class RegionFence {
   /** The region's open sequence id, and its encoded name. */
@@ -36,6 +41,22 @@ public final class RegionFence {
           "region %s has opened since the revert located it"
               .formatted(region.getRegionInfo().getEncodedName()));
     }
+  }
+
+  static void checkNamespace(@Nullable ServerRecorder recorder, String namespace)
+      throws DoNotRetryIOException {
+    if (recorder != null && recorder.isFenced(namespace)) {
+      throw new DoNotRetryIOException(
+          "namespace %s is fenced because its standby was promoted; write to the remote site, or run 'tallow standby failback %1$s'"
+              .formatted(namespace));
+    }
+  }
+
+  static void checkRead(HRegion region, Query read) throws DoNotRetryIOException {
+    Hook.runGuarded(
+        () -> LoadingTable.checkRead(region.getTableDescriptor(), read),
+        DoNotRetryIOException.class,
+        cause -> {});
   }
 
   /** A failback loads the tables whose names are too long for a clone. */

@@ -149,13 +149,17 @@ final class RegionHooks extends VersionLimitObserver {
   /** A read may show what the opening has uncovered, so a cut after it must hold that too. */
   @Override
   public void preGetOp(
-      ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result) {
+      ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result)
+      throws DoNotRetryIOException {
+    RegionFence.checkRead(region, get);
     fileChanges.completeRecovery();
     Hook.runGuarded(() -> FlushProbe.answerRequest(context, get, result), cause -> {});
   }
 
   @Override
-  public void preScannerOpen(ObserverContext<RegionCoprocessorEnvironment> context, Scan scan) {
+  public void preScannerOpen(ObserverContext<RegionCoprocessorEnvironment> context, Scan scan)
+      throws DoNotRetryIOException {
+    RegionFence.checkRead(region, scan);
     fileChanges.completeRecovery();
   }
 
@@ -193,7 +197,7 @@ final class RegionHooks extends VersionLimitObserver {
       ObserverContext<RegionCoprocessorEnvironment> context,
       MiniBatchOperationInProgress<Mutation> batch)
       throws DoNotRetryIOException, RegionTooBusyException {
-    checkFence();
+    RegionFence.checkNamespace(recorder, namespace);
     Hook.runGuarded(
         () -> RegionFence.checkBatch(batch, region), DoNotRetryIOException.class, cause -> {});
     fileChanges.completeRecovery();
@@ -402,7 +406,7 @@ final class RegionHooks extends VersionLimitObserver {
       ObserverContext<RegionCoprocessorEnvironment> context, List<Pair<byte[], String>> files)
       throws DoNotRetryIOException {
     if (!RegionFence.isFailbackLoad(services, namespace)) {
-      checkFence();
+      RegionFence.checkNamespace(recorder, namespace);
     }
     if (isEnabled()) {
       Hook.runGuarded(
@@ -411,15 +415,6 @@ final class RegionHooks extends VersionLimitObserver {
           this::recordLoss);
     }
     runIfEnabled(fileChanges::beginLoad);
-  }
-
-  private void checkFence() throws DoNotRetryIOException {
-    ServerRecorder current = recorder;
-    if (current != null && current.isFenced(namespace)) {
-      throw new DoNotRetryIOException(
-          "namespace %s is fenced because its standby was promoted; write to the remote site, or run 'tallow standby failback %1$s'"
-              .formatted(namespace));
-    }
   }
 
   @Override

@@ -7,6 +7,7 @@ import dev.tallow.plugin.CoprocessorReload;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.InMemoryFlushSuspension;
 import dev.tallow.plugin.LoadedFamilies;
+import dev.tallow.plugin.LoadingTable;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.RegionProbeService;
 import dev.tallow.plugin.VersionDropListener;
@@ -26,7 +27,9 @@ import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.Server;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.Query;
 import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
@@ -201,6 +204,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   public void preGetOp(
       ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result)
       throws IOException {
+    checkRead(context, get);
     FlushProbe.answerRequest(context, get, result);
     byte[] cutRequest = get.getAttribute(CutRequest.ATTRIBUTE);
     if (cutRequest != null) {
@@ -228,6 +232,20 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
   private static Cell createReply(Get probe, String attribute, byte[] value) {
     byte[] name = Bytes.toBytes(attribute);
     return new KeyValue(probe.getRow(), name, name, value);
+  }
+
+  @Override
+  public void preScannerOpen(ObserverContext<RegionCoprocessorEnvironment> context, Scan scan)
+      throws IOException {
+    checkRead(context, scan);
+  }
+
+  /** An applier reads the standby of a table that the source is loading. */
+  private static void checkRead(ObserverContext<RegionCoprocessorEnvironment> context, Query read)
+      throws IOException {
+    if (Fence.findCallerSession() == null) {
+      LoadingTable.checkRead(context.getEnvironment().getRegion().getTableDescriptor(), read);
+    }
   }
 
   /**

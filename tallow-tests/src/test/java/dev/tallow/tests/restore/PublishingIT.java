@@ -60,6 +60,11 @@ class PublishingIT {
   }
 
   @Test
+  void tableWithALongNameIsMarkedUntilItHasItsRows() throws IOException {
+    StagingCases.checkEmptyClone(client.getSite());
+  }
+
+  @Test
   void publishingRecognizesItsCloneAfterASplit() throws IOException {
     new PublishingCase(client.getSite(), admin, "split_clone").checkSplitClone();
   }

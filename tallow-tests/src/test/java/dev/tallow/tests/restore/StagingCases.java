@@ -11,6 +11,7 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.objectstore.FileObjectStore;
@@ -19,6 +20,7 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.hbase.restore.OrphanedStaging;
+import dev.tallow.plugin.LoadingTable;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.restore.JobDirectory;
 import dev.tallow.remote.restore.RestoreRequest;
@@ -51,6 +53,10 @@ final class StagingCases {
   private StagingCases() {}
 
   static RestoreSpec createSpec(String id) {
+    return createSpec(id, "t");
+  }
+
+  private static RestoreSpec createSpec(String id, String targetTable) {
     RestoreRequest request =
         new RestoreRequest(
             id, null, null, id, null, null, KeyRange.ALL, false, RestoreRequest.Site.REMOTE);
@@ -61,7 +67,7 @@ final class StagingCases {
         1,
         1,
         true,
-        List.of(new RestoreSpec.Table("t", "t")),
+        List.of(new RestoreSpec.Table("t", targetTable)),
         List.of());
   }
 
@@ -143,6 +149,33 @@ final class StagingCases {
 
     assertThatThrownBy(() -> target.seal(spec, tables)).hasMessageContaining("was interrupted");
     target.deleteStaging(spec);
+  }
+
+  /** A server has cloned the empty table of a long name, and died before it loaded the rows. */
+  static void checkEmptyClone(HBaseSite remote) throws IOException {
+    TableName name = TableName.valueOf("unloaded", "t".repeat(230));
+    RestoreSpec spec = createSpec("unloaded", name.getQualifierAsString());
+    List<Definition> tables = List.of(new Definition(createSchema(), true));
+    HBaseRestoreTarget target =
+        new HBaseRestoreTarget(remote, MoreExecutors.newDirectExecutorService());
+    target.prepare(spec, tables, List.of(List.of()));
+    try (Admin admin = remote.getConnection().getAdmin()) {
+      target.load(
+          spec, 0, CellCursor.of(List.of(ChainBuilder.createPut("r", "f", "q", 1, toBytes("v")))));
+      target.seal(spec, tables);
+      admin.createNamespace(NamespaceDescriptor.create(spec.id()).build());
+      admin.cloneSnapshot(SelectionSettings.STAGING_PREFIX + spec.id() + "_0", name);
+      assertThatThrownBy(() -> LoadingTable.checkRead(admin.getDescriptor(name), new Scan()))
+          .hasMessageContaining("until its restore is complete");
+
+      target.publish(spec, tables, NamespaceSettings.DEFAULT);
+
+      assertThat(admin.getDescriptor(name).getColumnFamilies()[0].getConfiguration()).isEmpty();
+      assertThat(RestoreClient.scanCells(remote.getConnection(), name, new Scan()))
+          .containsExactly("r/f:q/1=v");
+    } finally {
+      target.deleteStaging(spec);
+    }
   }
 
   /** HBase does not assign the staging region by itself. */
