@@ -3,8 +3,11 @@ package dev.tallow.plugin.source;
 import com.google.protobuf.Service;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.WalSplitMode;
+import java.io.IOException;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
 import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
@@ -20,6 +23,8 @@ import org.jspecify.annotations.Nullable;
 @CoreCoprocessor
 public final class SourceRegionServerObserver
     implements RegionServerCoprocessor, RegionServerObserver {
+  private static final long START_RETRY_MILLIS = 200;
+
   private volatile @Nullable RecoveredWals recoveredWals;
   private volatile @Nullable RegionServerServices services;
 
@@ -33,7 +38,7 @@ public final class SourceRegionServerObserver
           services = server;
           WalSplitMode.disableSplitToHFiles(server.getConfiguration());
           if (PluginLinkage.findSourceFault().isEmpty() && startsWithRegionObserver(server)) {
-            new ProcessMarkers(server.getConfiguration()).addStart(server.getServerName());
+            recordStart(server, new ProcessMarkers(server.getConfiguration()));
           }
           if (PluginLinkage.findSourceFault().isEmpty()) {
             recoveredWals =
@@ -64,6 +69,21 @@ public final class SourceRegionServerObserver
         () -> Objects.requireNonNull(services),
         purpose ->
             ServerRecorder.getInstance(Objects.requireNonNull(services)).takeSample(purpose));
+  }
+
+  /**
+   * Without the marker, the server's death before its first record is a gap. The NameNode may be
+   * down now, so this repeats in the background until the server has a region, and thus records.
+   */
+  private static void recordStart(RegionServerServices server, ProcessMarkers markers) {
+    try {
+      markers.addStart(server.getServerName());
+    } catch (IOException e) {
+      if (!server.isStopped() && server.getRegions().isEmpty()) {
+        CompletableFuture.delayedExecutor(START_RETRY_MILLIS, TimeUnit.MILLISECONDS)
+            .execute(() -> recordStart(server, markers));
+      }
+    }
   }
 
   /** A server that already has regions loads this class on a change of its configuration. */
