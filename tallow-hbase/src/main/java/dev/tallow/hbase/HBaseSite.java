@@ -1,20 +1,26 @@
 package dev.tallow.hbase;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.work.BlockingScope;
 import dev.tallow.hbase.store.HdfsClients;
 import java.io.Closeable;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.security.UserProvider;
@@ -24,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One site's HBase cluster. The connection opens on first use, so a process starts without it. */
 public final class HBaseSite implements Closeable {
+  private static final Duration SLOW_DDL_DURATION = Duration.ofSeconds(30);
+
   private final Configuration configuration;
   private final Map<String, byte[]> connectionAttributes;
   private @Nullable Connection connection;
@@ -81,6 +89,27 @@ public final class HBaseSite implements Closeable {
     Map<String, byte[]> attributes = new HashMap<>(connectionAttributes);
     attributes.put(name, value);
     return deriveSite(Map.of(), attributes);
+  }
+
+  /**
+   * Returns an admin that is a {@link BlockingScope} until it is closed. DDL waits for every
+   * unfinished procedure of its table, which must not delay other tenants.
+   */
+  public Admin openAdminForDdl() throws IOException {
+    Admin admin = getConnection().getAdmin();
+    BlockingScope scope = BlockingScope.open(SLOW_DDL_DURATION);
+    return Reflection.newProxy(
+        Admin.class,
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("close")) {
+            scope.close();
+          }
+          try {
+            return method.invoke(admin, arguments);
+          } catch (InvocationTargetException e) {
+            throw Objects.requireNonNullElse(e.getCause(), e);
+          }
+        });
   }
 
   public Configuration getConfiguration() {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
 final class BoundedExecutor extends AbstractExecutorService {
   private final ExecutorService pool;
   private final String name;
-  private final int maxThreadCount;
   private final Queue<Runnable> queue = new ArrayDeque<>();
+  private int maxThreadCount;
   private int threadCount;
 
   BoundedExecutor(ExecutorService pool, String name, int maxThreadCount) {
@@ -38,7 +38,17 @@ final class BoundedExecutor extends AbstractExecutorService {
     }
   }
 
+  /** After a decrease, the next thread that completes a task ends. */
+  synchronized void changeThreadLimit(int difference) {
+    maxThreadCount += difference;
+    if (threadCount < maxThreadCount && !queue.isEmpty()) {
+      execute(queue.element());
+      queue.remove();
+    }
+  }
+
   private void runTasks(Runnable firstTask) {
+    BlockingScope.EXECUTOR.set(this);
     Thread thread = Thread.currentThread();
     String idleName = thread.getName();
     thread.setName(name + "-" + thread.getId());
@@ -50,12 +60,13 @@ final class BoundedExecutor extends AbstractExecutorService {
       }
     }
     thread.setName(idleName);
+    BlockingScope.EXECUTOR.remove();
   }
 
   private synchronized @Nullable Runnable pollTask() {
     // A cancelled future interrupts its thread, which must not affect the next task.
     Thread.interrupted();
-    Runnable task = pool.isShutdown() ? null : queue.poll();
+    Runnable task = pool.isShutdown() || threadCount > maxThreadCount ? null : queue.poll();
     if (task == null) {
       threadCount--;
     }

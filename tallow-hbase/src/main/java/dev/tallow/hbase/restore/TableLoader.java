@@ -83,7 +83,7 @@ public final class TableLoader {
   }
 
   public void createTable(TableDescriptor descriptor, List<byte[]> splitKeys) throws IOException {
-    try (Admin admin = site.getConnection().getAdmin()) {
+    try (Admin admin = site.openAdminForDdl()) {
       byte[][] keys = splitKeys.stream().filter(key -> key.length > 0).toArray(byte[][]::new);
       Procedures.waitForProcedure(
           admin, admin.createTableAsync(descriptor, keys.length == 0 ? null : keys));
@@ -92,7 +92,7 @@ public final class TableLoader {
 
   /** Drops the table if it exists, and deletes the files of its unfinished loads. */
   public void dropTable(TableName name) throws IOException {
-    try (Admin admin = site.getConnection().getAdmin()) {
+    try (Admin admin = site.openAdminForDdl()) {
       if (admin.tableExists(name)) {
         if (admin.isTableEnabled(name)) {
           admin.disableTable(name);

@@ -79,7 +79,7 @@ final class HBaseReplica implements StandbyReplica {
   }
 
   private Admin openAdmin() throws IOException {
-    return session.getSite().getConnection().getAdmin();
+    return session.getSite().openAdminForDdl();
   }
 
   private TableName qualify(String table) {
