@@ -53,6 +53,9 @@ final class OrderedSync extends Invariant {
       // Writes that precede the tenant id belong to the first baseline, not to the log.
       follower.gapEnd = Math.max(follower.gapEnd, tenant.incarnation());
     }
+    if (simulation.spoolSwap.isDone()) {
+      inheritGap(tenant, follower);
+    }
     if (simulation.repositorySwap.isDone() && state.logEnd() >= follower.contentEnd) {
       // An idle range that only the lost history connects to can replace an earlier one.
       follower.syncPoint = Math.min(follower.syncPoint, state.logEnd());
@@ -91,6 +94,17 @@ final class OrderedSync extends Invariant {
             follower.syncPoint);
       }
     }
+  }
+
+  /** A drop that is journaled again is late, so the gap before it covers the next namespace too. */
+  private void inheritGap(TenantId tenant, Follower follower) {
+    followers.forEach(
+        (other, predecessor) -> {
+          if (other.name().equals(tenant.name()) && other.incarnation() < tenant.incarnation()) {
+            long gapEnd = Math.min(predecessor.gapEnd, tenant.incarnation());
+            follower.gapEnd = Math.max(follower.gapEnd, gapEnd);
+          }
+        });
   }
 
   private void recordLostBulkLoads(Follower follower, Segment segment) {
