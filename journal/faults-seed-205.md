@@ -11,10 +11,22 @@ All ran on one machine of 32 cores that other work shared.
 | e534715b | 20 to 191 | about 600, stopped for the fix | [A closed WAL invalidated a table](bug-closed-wal-invalidates-compacted-table.md). |
 | 7bf36cb7 with that fix | 88 to 369 | 1,064 in 49 min, complete | Two findings from [a load that was compacted before its marker](bug-load-compacted-before-its-marker.md). No wrong result. It reached the emptied spool, and attempted every restore. |
 | f5274308 with both fixes | 80 to 230 | over 547, stopped in round 4 | No finding. Stopped to free the machine. |
+| a75b2f55 | 54 to 357 after the first three minutes, median 224 | 1,113 in 63 min, complete | No finding, and every restore was attempted. It was started once. |
+
+## The run on a75b2f55
+
+Its seven rounds had two older repositories, an emptied one, an older spool and an emptied one. [The manual](../docs/fault-campaign.md#result) has the counts.
+
+That build [could accept a late recovery](bug-campaign-accepts-late-recovery.md), so its log was judged by the strict rule afterwards, and passes.
+The recoveries took 3, 123, 57, 207, 110, 127, 87, 46, 276, 87, 201, 58, 41, 3, 104 and 1 s. The three waits of the outage over the cap took under 89 s together, and the final `status --check` under two minutes.
+The cause of the 276 s is unknown, because a run without a finding deletes the nodes' logs.
+
+A reading of its losses showed one [needless gap of every tenant](bug-server-start-without-namenode-gap.md). The campaign accepts any `capture_loss` within 30 s of a dead source NameNode or a full spool, so it cannot find such a gap itself.
+The other losses name a replaced store, a flipped bit, the outage over the cap, or a record that the spool could not take.
 
 ## Regions that stay offline for four minutes
 
-One recovery of each run was slow: 249 s and 311 s. The second exceeded the limit of 5 min, and was no finding only because the first status read that ended after the limit was current.
+One recovery of each of the first two runs was slow: 249 s and 311 s. The second exceeded the limit of 5 min, and was no finding only because the first status read that ended after the limit was current.
 
 In both, a RegionServer reported a region's opening while the remote master failed over. `HRegionServer.reportRegionStateTransition` repeats a refused connection at once,
 and counts each attempt. When the new master answers that it is not running yet, that count selects the largest backoff, 200 times `hbase.rpc.shortoperation.retry.pause.time`:
