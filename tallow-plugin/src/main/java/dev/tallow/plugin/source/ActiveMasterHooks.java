@@ -2,7 +2,6 @@ package dev.tallow.plugin.source;
 
 import java.io.IOException;
 import java.net.ConnectException;
-import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.client.Scan;
@@ -16,6 +15,7 @@ import org.apache.hadoop.hbase.regionserver.HRegionServer;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.security.User;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.MasterProtos;
+import org.apache.hadoop.hbase.zookeeper.MasterAddressTracker;
 import org.apache.hadoop.ipc.RemoteException;
 import org.apache.hadoop.security.UserGroupInformation;
 import org.apache.hbase.thirdparty.com.google.common.base.Throwables;
@@ -33,7 +33,7 @@ final class ActiveMasterHooks implements RegionObserver {
   private static final long PROBE_RETRY_MILLIS = 100;
 
   private final RegionServerServices services;
-  private volatile @Nullable String recordedMaster;
+  private volatile @Nullable ServerName recordedMaster;
 
   private enum ProbeResult {
     RUNNING,
@@ -48,27 +48,33 @@ final class ActiveMasterHooks implements RegionObserver {
   /** The master may have made its scan while the region was on a server without the plugin. */
   @Override
   public void postOpen(ObserverContext<RegionCoprocessorEnvironment> context) {
-    recordActiveMaster();
+    recordActiveMaster(/* sawEarlierScans= */ false);
   }
 
   @Override
   public void preScannerOpen(ObserverContext<RegionCoprocessorEnvironment> context, Scan scan) {
-    recordActiveMaster();
+    recordActiveMaster(/* sawEarlierScans= */ true);
   }
 
-  private void recordActiveMaster() {
+  /** {@code sawEarlierScans} is whether an unrecorded master cannot have finished its own scan. */
+  private void recordActiveMaster(boolean sawEarlierScans) {
     Hook.runGuarded(
         () -> {
-          MasterElection election = findElection().orElse(null);
-          if (election == null || election.master().equals(recordedMaster)) {
+          ServerName master = findActiveMaster();
+          if (master == null || master.equals(recordedMaster)) {
             return;
           }
-          ProbeResult result = probeMaster(ServerName.valueOf(election.master()));
+          // Read before the probe, during which the master's own scan may complete.
+          long version = MasterElection.readNamespaceVersion(services.getZooKeeper());
+          ProbeResult result = probeMaster(master);
           if (result != ProbeResult.NOT_RUNNING) {
+            String name = master.getServerName();
             ServerRecorder.getInstance(services)
                 .recordActiveMaster(
-                    result == ProbeResult.RUNNING ? election.master() : election.formatName());
-            recordedMaster = election.master();
+                    result == ProbeResult.UNKNOWN && sawEarlierScans
+                        ? new MasterElection(name, version).formatName()
+                        : name);
+            recordedMaster = master;
           }
         },
         cause -> ServerRecorder.getInstance(services).recordActiveMaster("(unknown)"));
@@ -115,13 +121,11 @@ final class ActiveMasterHooks implements RegionObserver {
   }
 
   /** Prefers ZooKeeper to the server's cached address, which can trail a failover. */
-  private Optional<MasterElection> findElection() {
+  private @Nullable ServerName findActiveMaster() {
     try {
-      return MasterElection.findCurrent(services.getZooKeeper());
-    } catch (IOException e) {
-      return Optional.ofNullable(
-              ((HRegionServer) services).getMasterAddressTracker().getMasterAddress())
-          .map(master -> new MasterElection(master.getServerName(), 0));
+      return MasterAddressTracker.getMasterAddress(services.getZooKeeper());
+    } catch (Exception e) {
+      return ((HRegionServer) services).getMasterAddressTracker().getMasterAddress();
     }
   }
 }

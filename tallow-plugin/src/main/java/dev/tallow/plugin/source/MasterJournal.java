@@ -54,10 +54,10 @@ final class MasterJournal {
     this(
         master,
         new BacklogFlags.InMasterRegion(((HMaster) master).getMasterRegion()),
-        MasterElection.readInitializationZxid(master.getZooKeeper()));
+        MasterElection.readNamespaceVersion(master.getZooKeeper()));
   }
 
-  MasterJournal(MasterServices master, BacklogFlags backlogFlags, long initializationZxid)
+  MasterJournal(MasterServices master, BacklogFlags backlogFlags, long namespaceVersion)
       throws IOException {
     this.master = master;
     this.staleRegions = new StaleRegions(master);
@@ -75,7 +75,7 @@ final class MasterJournal {
     boolean hasCounter =
         new ClusterFlags(master.getConfiguration()).listWriters().contains(process);
     this.journal = new JournalWriter(writer, fence, backlogFlags, process);
-    var unjournaled = new UnjournaledMasters(master, loadedLate && !hasCounter, initializationZxid);
+    var unjournaled = new UnjournaledMasters(master, loadedLate && !hasCounter, namespaceVersion);
     writer.write(control -> recover(control, process, unjournaled));
   }
 

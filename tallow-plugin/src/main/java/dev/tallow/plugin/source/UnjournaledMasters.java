@@ -7,11 +7,10 @@ import org.apache.hadoop.hbase.master.MasterServices;
  * Finds the masters that may have run DDL without the plugin.
  *
  * @param ranWithoutPlugin whether {@code master} served clients before it loaded the plugin
- * @param initializationZxid from {@link MasterElection#readInitializationZxid}, read before {@code
+ * @param namespaceVersion from {@link MasterElection#readNamespaceVersion}, read before {@code
  *     master} writes its own namespaces
  */
-record UnjournaledMasters(
-    MasterServices master, boolean ranWithoutPlugin, long initializationZxid) {
+record UnjournaledMasters(MasterServices master, boolean ranWithoutPlugin, long namespaceVersion) {
 
   /** Records a loss for each, unless no earlier master had the plugin, and deletes its marker. */
   void reportLosses(
@@ -31,7 +30,7 @@ record UnjournaledMasters(
       if (!previous.master().equals(self)) {
         WriteCounter counter = control.getCounter(MasterJournal.PROCESS_PREFIX + previous.master());
         if (hasPredecessor
-            && previous.mayHaveRunDdl(initializationZxid)
+            && previous.mayHaveRunDdl(namespaceVersion)
             && counter.findValue().isEmpty()) {
           recorder.recordLoss(describeMissingPlugin(previous.master()));
         }

@@ -38,7 +38,7 @@ class MasterJournalTest {
   private static final TableName TABLE = TableName.valueOf("a:t");
   private static final AtomicReference<Callable<?>> PAUSE = new AtomicReference<>();
 
-  private static final long INITIALIZATION_ZXID = 50;
+  private static final long NAMESPACE_VERSION = 50;
   private static final String START_CODE_KEY = "test.start-code";
   private static final AtomicInteger DISCONNECTED_MASTER = new AtomicInteger();
 
@@ -145,12 +145,12 @@ class MasterJournalTest {
     ProcessMarkers processes = new ProcessMarkers(configuration);
     startMaster(1, false);
     processes.addActiveMaster(
-        new MasterElection(getName(2).getServerName(), INITIALIZATION_ZXID + 1).formatName());
+        new MasterElection(getName(2).getServerName(), NAMESPACE_VERSION).formatName());
     startMaster(3, false);
     assertThat(listKinds()).isEmpty();
 
     processes.addActiveMaster(
-        new MasterElection(getName(4).getServerName(), INITIALIZATION_ZXID - 1).formatName());
+        new MasterElection(getName(4).getServerName(), NAMESPACE_VERSION - 1).formatName());
     startMaster(5, false);
 
     assertThat(listKinds()).containsExactly(Kind.LOSS);
@@ -229,7 +229,7 @@ class MasterJournalTest {
                 });
     MasterRegion region = MasterRegionFactory.create(master);
     resources.register(() -> region.close(/* abort= */ true));
-    return new MasterJournal(master, new BacklogFlags.InMasterRegion(region), INITIALIZATION_ZXID);
+    return new MasterJournal(master, new BacklogFlags.InMasterRegion(region), NAMESPACE_VERSION);
   }
 
   private static ServerName getName(int startCode) {
