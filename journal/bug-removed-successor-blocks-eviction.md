@@ -6,3 +6,4 @@
 - **Fix.** The predecessors' log is evicted with the cause of the breach or the corruption. The command counts only the bytes that it discards.
 - **Cost.** None.
 - **Test.** `PredecessorLogTest.lossEvictsThePredecessorOfAnUnprotectedTenant`.
+- **The tester's script:** passes.
