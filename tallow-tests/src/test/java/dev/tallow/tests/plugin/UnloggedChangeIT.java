@@ -46,6 +46,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the source that neither a WAL nor the journal records must be a loss. */
 class UnloggedChangeIT {
@@ -54,7 +55,8 @@ class UnloggedChangeIT {
 
   @RegisterExtension
   static final ClusterFixture FIXTURE =
-      new ClusterFixture(new ClusterSpec().withAgents(0).withServers(0));
+      new ClusterFixture(
+          AbandonedSplitCase.configureSites(new ClusterSpec().withAgents(0).withServers(0)));
 
   private static SourceRig rig;
 
@@ -263,6 +265,23 @@ class UnloggedChangeIT {
     } finally {
       rig.admin.deleteSnapshots(Pattern.compile(tenant));
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "HBase abandons the WAL split", withExceptions = AssertionError.class)
+  void dropDuringAWalSplitKeepsOtherRowsOfTheSource() throws Exception {
+    AbandonedSplitCase.assertSurvivorKeepsItsRows(FIXTURE, Site.SOURCE);
+
+    rig.probe.catchUp();
+    String tenant = AbandonedSplitCase.SURVIVOR.getNamespaceAsString();
+    assertThat(rig.listValues(tenant)).isEqualTo(AbandonedSplitCase.ROWS);
+    assertThat(rig.probe.listGaps(tenant)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(value = "HBase abandons the WAL split", withExceptions = AssertionError.class)
+  void dropDuringAWalSplitKeepsOtherRowsOfTheRemoteSite() throws Exception {
+    AbandonedSplitCase.assertSurvivorKeepsItsRows(FIXTURE, Site.REMOTE);
   }
 
   private static boolean hasRow(TableName table) throws IOException {
