@@ -67,13 +67,22 @@ public final class LogRange implements Closeable {
 
   /** Estimates the heap that a cursor over {@code range} and a batch of its cells take. */
   public long estimateHeapBytes(String table, KeyRange range) throws IOException {
-    LongSummaryStatistics blocks =
-        index.listParts(table, 0).stream()
-            .filter(part -> part.toPiece().range().overlaps(range))
-            .mapToLong(LogPart::maxBlockBytes)
-            .summaryStatistics();
+    LongSummaryStatistics blocks = summarizeLargestBlocks(table, range);
     return HEAP_BYTES_PER_RAW_BYTE
         * (Math.min(blocks.getSum(), MAX_OPEN_BLOCK_BYTES) + Math.max(0, blocks.getMax()));
+  }
+
+  /** Returns the raw size of the largest block in the parts that overlap {@code range}. */
+  public long measureLargestBlock(String table, KeyRange range) throws IOException {
+    return Math.max(0, summarizeLargestBlocks(table, range).getMax());
+  }
+
+  private LongSummaryStatistics summarizeLargestBlocks(String table, KeyRange range)
+      throws IOException {
+    return index.listParts(table, 0).stream()
+        .filter(part -> part.toPiece().range().overlaps(range))
+        .mapToLong(LogPart::maxBlockBytes)
+        .summaryStatistics();
   }
 
   /** Counts the regions, given by their {@code startKeys}, that the table's blocks overlap. */

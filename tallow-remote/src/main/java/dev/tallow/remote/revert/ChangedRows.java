@@ -1,6 +1,7 @@
 package dev.tallow.remote.revert;
 
 import com.google.common.io.Closer;
+import com.google.common.primitives.Longs;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
@@ -10,6 +11,7 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.common.resolve.LayeredHistory;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.store.TableLog;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.image.LogRange;
@@ -40,6 +42,7 @@ final class ChangedRows implements Closeable {
   private final long initialLogEnd;
   private final TenantImage.TableImage table;
   private final LogRange revertedLog;
+  private final LogRange laterLog;
   private final RowReader earlier;
   private final RowReader reverted;
   private final RowReader later;
@@ -81,9 +84,19 @@ final class ChangedRows implements Closeable {
         resources.register(
             new RowReader(range -> readVisibleCells(table, range, spec.from()), rows));
     reverted = openLog(revertedLog, resources);
-    later = openLog(new LogRange(storage, catalog, state, spec.to(), initialLogEnd), resources);
+    laterLog = new LogRange(storage, catalog, state, spec.to(), initialLogEnd);
+    later = openLog(laterLog, resources);
     recent = new RowReader(range -> CellCursor.of(List.of()), rows);
     latest = recent;
+  }
+
+  /** Whether opening the log takes much heap, before any row is read. */
+  boolean hasHugeLogCells() throws IOException {
+    return Longs.max(
+            table.measureLargestLogBlock(rows),
+            revertedLog.measureLargestBlock(spec.table(), rows),
+            laterLog.measureLargestBlock(spec.table(), rows))
+        > TableLog.MAX_BLOCK_BYTES;
   }
 
   /** Returns the time up to which the rows have their later log. */
@@ -117,10 +130,10 @@ final class ChangedRows implements Closeable {
   }
 
   /** Moves to the next rows, and returns their number; zero at the end. A divided row ends one. */
-  int readBatch(int maxRowCount) throws IOException {
+  int readBatch(int maxRowCount, RowSlice.HeapGuard guard) throws IOException {
     Optional<Cell> nextColumn = findNextColumn();
     batch.clear();
-    var readers = new RowSlice.Readers(earlier, reverted, List.of(later, recent, latest));
+    var readers = new RowSlice.Readers(earlier, reverted, List.of(later, recent, latest), guard);
     if (nextColumn.isPresent()) {
       batch.add(new RowSlice(nextColumn.get().row(), nextColumn.get(), readers));
       return 1;

@@ -24,6 +24,7 @@ final class RevertAttempt {
   private final PinLease pin;
   private final JobDeadlines deadlines;
   private final BatchLimit batchLimit;
+  private final LargeRowQueue largeRows;
   private final TenantCatalog catalog;
   private final RevertTarget target;
   private RevertJob job;
@@ -34,7 +35,8 @@ final class RevertAttempt {
       RevertJob job,
       PinLease pin,
       JobDeadlines deadlines,
-      BatchLimit batchLimit) {
+      BatchLimit batchLimit,
+      LargeRowQueue largeRows) {
     this.logWait = logWait;
     this.context = logWait.context();
     this.spec = spec;
@@ -42,11 +44,15 @@ final class RevertAttempt {
     this.pin = pin;
     this.deadlines = deadlines;
     this.batchLimit = batchLimit;
+    this.largeRows = largeRows;
     this.catalog = context.catalog().open(spec.tenant());
     this.target = context.targets().apply(spec);
   }
 
   void runJob() throws IOException {
+    if (largeRows.hasJob(spec.id())) {
+      largeRows.requireAdmission(spec.id());
+    }
     if (spec.mode() == RevertSpec.Mode.APPLY) {
       // Since the job's last attempt, the table's name may have gone to another table or tenant.
       logWait.waitForCurrentLog(spec);
@@ -107,13 +113,17 @@ final class RevertAttempt {
             table,
             range.clearedFamilies(),
             spec.rows().intersect(remaining))) {
+      RowSlice.HeapGuard guard = () -> largeRows.requireAdmission(spec.id());
+      if (rows.hasHugeLogCells()) {
+        guard.requireAdmission();
+      }
       List<KeyRange> shares = rows.divideRows();
       BatchReverter reverter =
           new BatchReverter(logWait, spec, target, rows, table.getSchema(), range);
       RevertTotals totals = job.totals();
-      for (int rowCount = rows.readBatch(batchLimit.getRowCount());
+      for (int rowCount = rows.readBatch(batchLimit.getRowCount(), guard);
           rowCount > 0;
-          rowCount = rows.readBatch(batchLimit.getRowCount())) {
+          rowCount = rows.readBatch(batchLimit.getRowCount(), guard)) {
         // The job may have been cancelled, or continued elsewhere while this server was paused.
         if (!context.ownership().owns(spec.id()) || !context.store().readJob(spec).continues(job)) {
           return false;
@@ -133,6 +143,9 @@ final class RevertAttempt {
         Optional<byte[]> lastRow = rows.findLastRow();
         if (lastRow.isPresent()) {
           commitBatch(lastRow.get(), totals, shares);
+          if (largeRows.mustYield(spec.id())) {
+            return false;
+          }
         }
         deadlines.recordStep(spec.id(), RevertRunner.describeStep(spec, job));
         pin.maybeRenew();

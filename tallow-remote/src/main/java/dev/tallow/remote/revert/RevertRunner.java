@@ -27,6 +27,7 @@ public final class RevertRunner {
   private final RevertStore store;
   private final LogWait logWait;
   private final JobDeadlines deadlines;
+  private final LargeRowQueue largeRows;
   private final Map<String, Long> firstFailureTimes = new ConcurrentHashMap<>();
   private final Map<String, BatchLimit> batchLimits = new ConcurrentHashMap<>();
 
@@ -36,6 +37,7 @@ public final class RevertRunner {
     this.store = context.store();
     this.logWait = new LogWait(context, sealRequester);
     this.deadlines = new JobDeadlines("revert", context.clock());
+    this.largeRows = new LargeRowQueue(context.clock());
   }
 
   public List<Stall> listStalls() {
@@ -46,6 +48,7 @@ public final class RevertRunner {
     List<String> ids =
         store.getDirectory().listActive().stream().filter(context.ownership()::owns).toList();
     deadlines.retainJobs(ids);
+    largeRows.retainJobs(ids);
     firstFailureTimes.keySet().retainAll(ids);
     batchLimits.keySet().retainAll(ids);
     return ids;
@@ -70,15 +73,20 @@ public final class RevertRunner {
         // Log that is overdue counts as a failed attempt.
         if (logWait.hasLog(spec, catalog.refresh(), Math.max(spec.to(), spec.started()))) {
           BatchLimit batchLimit = batchLimits.computeIfAbsent(id, key -> new BatchLimit());
-          new RevertAttempt(logWait, spec, job, pin, deadlines, batchLimit).runJob();
+          new RevertAttempt(logWait, spec, job, pin, deadlines, batchLimit, largeRows).runJob();
         }
+      } catch (LargeRowQueue.NotAdmittedException e) {
+        deadlines.recordStep(id, Failures.describeFailure(e));
+        return false;
       } catch (IOException | RuntimeException e) {
+        largeRows.removeJob(id);
         if (!maybeFailJob(spec, e)) {
           throw e;
         }
       }
       job = store.readJob(spec);
     }
+    largeRows.removeJob(id);
     if (job.state() == RevertJob.State.RUNNING) {
       return false;
     }

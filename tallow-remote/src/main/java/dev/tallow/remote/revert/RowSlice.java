@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * is one slice unless it exceeds the limits of {@link RowReader.Cells}.
  */
 final class RowSlice {
+  private static final long LARGE_BYTES = 4 << 20;
+  private static final int LARGE_CELL_COUNT = 20_000;
+
   final byte[] row;
   final RowReader.Cells earlier = new RowReader.Cells();
   final RowReader.Cells reverted = new RowReader.Cells();
@@ -23,7 +26,13 @@ final class RowSlice {
   private @Nullable Cell nextColumn;
 
   /** The sources of a slice; {@code later} has consecutive ranges of log. */
-  record Readers(RowReader earlier, RowReader reverted, List<RowReader> later) {}
+  record Readers(RowReader earlier, RowReader reverted, List<RowReader> later, HeapGuard guard) {}
+
+  /** Throws unless the job may hold a large row. */
+  @FunctionalInterface
+  interface HeapGuard {
+    void requireAdmission() throws IOException;
+  }
 
   private record Input(RowReader reader, RowReader.Cells output) {}
 
@@ -42,6 +51,9 @@ final class RowSlice {
     for (int count = 0; column != null && (count == 0 || !isFull()); count++) {
       for (Input input : inputs) {
         input.reader().readColumn(column, input.output());
+        if (isLarge(input.output())) {
+          readers.guard().requireAdmission();
+        }
       }
       column = findFirstColumn(inputs);
     }
@@ -73,6 +85,10 @@ final class RowSlice {
     Set<Cell> columns = new TreeSet<>(ColumnIndex.COLUMN_ORDER);
     Stream.of(earlier, reverted, later).forEach(cells -> columns.addAll(cells.oversizedColumns));
     return columns;
+  }
+
+  private static boolean isLarge(RowReader.Cells cells) {
+    return cells.rawBytes > LARGE_BYTES || cells.list.size() > LARGE_CELL_COUNT;
   }
 
   private boolean isFull() {

@@ -218,7 +218,7 @@ class ColumnPlannerTest {
     try {
       var readers =
           new RowSlice.Readers(
-              openReader(earlier), openReader(reverted), List.of(openReader(later)));
+              openReader(earlier), openReader(reverted), List.of(openReader(later)), () -> {});
       return RowHistory.of(
           new RowSlice(NAME, null, readers),
           SCHEMA,

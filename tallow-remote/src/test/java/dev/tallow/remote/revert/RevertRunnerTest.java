@@ -305,9 +305,51 @@ class RevertRunnerTest {
     assertThat(source.puts.size()).isEqualTo(70);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void onlyOneJobAtATimeReadsLargeRows(int valueMebibytes) throws IOException {
+    long from = putLargeColumns(6, valueMebibytes);
+    long to = deleteRow();
+    RevertSpec first = submitJob(from, to);
+    RevertSpec second = submitJob(from, to, KeyRange.ALL, RevertSpec.Mode.DRY_RUN);
+    RevertSpec small = submitJob(to, source.sealSegment(), KeyRange.ALL, RevertSpec.Mode.DRY_RUN);
+    source.beforeWrite =
+        () -> {
+          assertThat(runner.advanceJob(second.id())).isFalse();
+          if (valueMebibytes == 1) {
+            runJob(small);
+          }
+        };
+
+    assertThat(runJob(first).totals().restoredCellCount()).isEqualTo(6);
+    assertThat(runJob(second).state()).isEqualTo(RevertJob.State.COMPLETE);
+  }
+
+  @Test
+  void jobOfLargeRowsYieldsAfterItsTimeSlice() throws IOException {
+    long from = putLargeColumns(6);
+    long to = deleteRow();
+    RevertSpec first = submitJob(from, to);
+    RevertSpec second = submitJob(from, to, KeyRange.ALL, RevertSpec.Mode.DRY_RUN);
+    source.beforeWrite =
+        () -> {
+          runner.advanceJob(second.id());
+          time.addAndGet(60_000);
+        };
+
+    assertThat(runner.advanceJob(first.id())).isFalse();
+
+    assertThat(runJob(second).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(runJob(first).totals().restoredCellCount()).isEqualTo(6);
+  }
+
   /** Writes values of 1 MiB, and returns a time after them. */
   private long putLargeColumns(int columnCount) throws IOException {
-    byte[] value = new byte[1 << 20];
+    return putLargeColumns(columnCount, 1);
+  }
+
+  private long putLargeColumns(int columnCount, int valueMebibytes) throws IOException {
+    byte[] value = new byte[valueMebibytes << 20];
     for (int index = 0; index < columnCount; index++) {
       source.writeCells(
           List.of(
