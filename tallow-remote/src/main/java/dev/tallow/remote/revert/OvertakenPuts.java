@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -31,11 +32,15 @@ final class OvertakenPuts {
         logs.put(column.earlier().get(0), column.laterLog());
       }
     }
+    Predicate<Cell> isOwn =
+        cell ->
+            Optional.ofNullable(history.revertTags().get(cell)).filter(tag::hasSameJob).isPresent();
     List<ColumnRevert> columns = new ArrayList<>();
     for (ColumnRevert column : written.columns()) {
       Set<Long> timestamps =
           column.puts().stream()
-              .filter(put -> followsDelete(put, logs.getOrDefault(put, List.of()), plannedEnd))
+              .filter(
+                  put -> followsDelete(put, logs.getOrDefault(put, List.of()), plannedEnd, isOwn))
               .map(Cell::timestamp)
               .collect(Collectors.toSet());
       if (!timestamps.isEmpty()
@@ -55,12 +60,20 @@ final class OvertakenPuts {
     return RowRevert.of(written.row(), columns, tag, null);
   }
 
-  private static boolean followsDelete(Cell put, List<Cell> log, long plannedEnd) {
+  /** Another job may have written the same put; {@code isOwn} selects this job's WAL entries. */
+  private static boolean followsDelete(
+      Cell put, List<Cell> log, long plannedEnd, Predicate<Cell> isOwn) {
     List<Cell> unplanned = log.stream().filter(cell -> cell.commitTime() > plannedEnd).toList();
-    Optional<Cell> logged =
+    List<Cell> candidates =
         unplanned.stream()
             .filter(cell -> cell.type() == CellType.PUT && cell.timestamp() == put.timestamp())
-            .min(Cell::compareCommitOrder);
+            .toList();
+    // A write has no tag if HBase could not read its tombstone.
+    Optional<Cell> logged =
+        candidates.stream()
+            .filter(isOwn)
+            .max(Cell::compareCommitOrder)
+            .or(() -> candidates.stream().min(Cell::compareCommitOrder));
     return unplanned.stream()
         .filter(Tombstones::masksOlderVersions)
         .filter(tombstone -> tombstone.timestamp() >= put.timestamp())

@@ -138,6 +138,50 @@ class ColumnPlannerTest {
   }
 
   @Test
+  void putThatFollowedAnotherJobsPutAndADeleteIsDeletedAgain() {
+    List<Cell> earlier = List.of(createPut(10, 1));
+    List<Cell> reverted = List.of(createTombstone(CellType.DELETE_COLUMN, 60));
+    List<ColumnRevert> columns = planColumn(earlier, reverted, List.of(), reverted);
+    RevertTag otherJob = new RevertTag(RANGE.from(), RANGE.to(), RANGE.started() + 1, 0, 0);
+    List<Cell> laterLog =
+        List.of(
+            otherJob.createTombstone(NAME, columns.get(0), 100).withPosition(130, 1),
+            createPut(61, 1).withPosition(130, 1),
+            createTombstone(CellType.DELETE_FAMILY, 140).withPosition(140, 2),
+            RANGE.createTombstone(NAME, columns.get(0), 100).withPosition(150, 3),
+            createPut(61, 1).withPosition(150, 3));
+    RowHistory history = createHistory(earlier, reverted, laterLog);
+    RowRevert written = RowRevert.of(NAME, columns, RANGE, null);
+
+    assertThat(
+            OvertakenPuts.planDeletion(written, history, BOUNDS.logEnd(), SCHEMA, RANGE).columns())
+        .extracting(ColumnRevert::deletedTimestamps)
+        .containsExactly(Set.of(61L));
+    assertThat(
+            OvertakenPuts.planDeletion(written, history, BOUNDS.logEnd(), SCHEMA, otherJob)
+                .columns())
+        .isEmpty();
+  }
+
+  @Test
+  void putBetweenTheTwoReadsOfARowIsALaterWriteUnderNewVersionBehavior() {
+    TableSchema schema =
+        TableSchema.ofFamily(
+            new TableSchema.Family(
+                NAME, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, true));
+    Cell earlier = createPut(10, 1);
+    Cell tombstone = createTombstone(CellType.DELETE_COLUMN, 60);
+    RowHistory history = createHistory(List.of(earlier), List.of(tombstone), List.of());
+    var current =
+        new RevertTarget.CurrentRow(List.of(), List.of(createPut(150, 0), tombstone, earlier));
+
+    RowRevert plan = ColumnPlanner.planRow(history, current, schema, BOUNDS);
+
+    assertThat(plan.columns().get(0).outcome()).isEqualTo(ColumnRevert.Outcome.LATER_WRITE);
+    assertThat(plan.hasWrites()).isFalse();
+  }
+
+  @Test
   void conflictKeepsAnOldVersionThatTheRangeOnlyUncovered() {
     Cell reset =
         new Cell(
