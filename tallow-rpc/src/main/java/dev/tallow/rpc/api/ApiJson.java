@@ -52,5 +52,12 @@ public final class ApiJson {
     protected Instant _deserialize(String text, DeserializationContext context) {
       return Times.parseTime(text, Instant.now());
     }
+
+    /** Jackson would return null, which selects a default such as the present. */
+    @Override
+    protected Object _deserializeFromEmptyString(DeserializationContext context)
+        throws IOException {
+      return context.reportInputMismatch(this, "a time must not be empty");
+    }
   }
 }
