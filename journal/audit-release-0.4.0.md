@@ -39,9 +39,28 @@ Not checked: eviction at the cap, scale, clocks, power loss, NameNode failover, 
 Two more testers (models) tried the fixes up to affd3b7a, mostly once each. They found one regression, in reverts, and four incomplete fixes. The corrections and later fixes have had no independent test.
 Neither have drops after rollbacks, pins, drills, holds in a full shard, suspended attributes, promotions with a full or older repository, or a process that dies in a NameNode outage.
 
+## Second tests
+
+Three more testers (models) ran these on a75b2f55, which has all of those fixes, at a load of 120 to 335. Their eleven finds are in [Bugs](bugs.md).
+
+| run | requests and faults | checked | result |
+| --- | --- | --- | --- |
+| 300 tenants, a cap of 200 MB | 388,092 writes; 300 fulls, a 277 s outage, eviction, 4 master kills | 345 restores, 583 standby scans | No wrong row. The spool peaked at 137 MB, and no small tenant had a gap. |
+| History checker, three runs | 143 faults, among them NameNode kills, configuration updates and an older spool | 420 restores, 1,206 standby scans | One run failed after HBase had abandoned a WAL split. No wrong row in the others. |
+| S3 with short pages and 5,900 faults | | 99 checks of a workload, 8 deep verifications | Clean |
+| A webhook that failed 88 of 108 deliveries | | every alert | Each ended in an acknowledged `resolved`. |
+| Revert fuzzer, 10 kinds of family | repeats, undoing and widening | 120 checks | Two differed. In both, a repeated revert applied a later backdated delete to the version's original timestamp, as the model prescribes. |
+| Promotion and failback, 10 tenants in staggered phases | 519,000 writes; 9 pauses that outlasted Tallow's calls, 2 kills of HBase, a full, an older and an emptied repository. One pause and one kill fell in `freezing`. | both sites' rows | No write was missing beyond the reported sync point, and one site was writable. |
+
+P1 to P4 held except for the finds, and every tenant caught up. Not checked: clocks, damaged WALs, NameNode failover, link rates, the standby's and the pinned caps, keys, tenants' tokens, faults in `protected`, and every fault in every phase.
+
 ## Leads, each seen once or only read
 
 - After an 11 s pause of the only server, `standby failback --timeout 80s` exited with 1 after 10 s, and changed nothing. This is [fixed](bug-failback-ignores-timeout.md).
 - A split inside a net segment makes a promotion reload the whole standby, probably because of the purge that follows it.
 - Including a paused tenant again logged "an operator resumed the tenant".
 - `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` once measured 8,026,467 bytes against its limit of 8,000,000, at a load over 100. The count includes bytes in flight. Excluding them under the same limit was rejected as less strict.
+- With 300 tenants on the loaded machine, `status` timed out for minutes and showed every tenant as `stalled`.
+- After an older spool, a tenant got a `cap_breach` at 13% of the cap.
+- A bulk-loaded empty row key makes a revert retry until its timeout. Reverting the drop of a table with FIFO compaction adds `hbase.table.sanity.checks=false`. Two jobs of one revert count conflicts that no client caused.
+- After a kill of the remote HBase, one standby's reload stalled for three minutes.
