@@ -7,7 +7,6 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.work.Failures;
-import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.OwnerGrants;
@@ -21,9 +20,7 @@ import dev.tallow.remote.revert.RowHistory;
 import dev.tallow.remote.revert.RowRevert;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -31,7 +28,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.CompoundConfiguration;
 import org.apache.hadoop.hbase.HConstants;
@@ -39,21 +35,14 @@ import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.CheckAndMutateResult;
-import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.RegionReplicaUtil;
-import org.apache.hadoop.hbase.client.Result;
-import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.RetriesExhaustedWithDetailsException;
 import org.apache.hadoop.hbase.client.Row;
-import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.codec.KeyValueCodecWithTags;
-import org.apache.hadoop.hbase.filter.FilterList;
-import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
-import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
 import org.apache.hadoop.hbase.quotas.QuotaExceededException;
 import org.apache.hadoop.hbase.quotas.RpcThrottlingException;
 import org.apache.hadoop.hbase.regionserver.HRegion;
@@ -135,6 +124,7 @@ public final class HBaseRevertTarget implements RevertTarget {
             .createTable(
                 TableDescriptorBuilder.newBuilder(earlier).setValue(CREATED_KEY, "true").build(),
                 splitKeys);
+        OwnerGrants.revokeGrant(admin, name);
       }
       TableDescriptor current = admin.getDescriptor(name);
       TableDescriptorBuilder builder = TableDescriptorBuilder.newBuilder(current);
@@ -146,7 +136,7 @@ public final class HBaseRevertTarget implements RevertTarget {
         builder.setReadOnly(false).setValue(SUSPENDED_READ_ONLY_KEY, "true");
       }
       if (!builder.build().equals(current)) {
-        admin.modifyTable(builder.build());
+        OwnerGrants.modifyTable(admin, builder.build());
       }
     } catch (QuotaExceededException | AccessDeniedException e) {
       throw new RefusedException(
@@ -163,17 +153,12 @@ public final class HBaseRevertTarget implements RevertTarget {
       if (current.getValue(SUSPENDED_READ_ONLY_KEY) != null) {
         builder.setReadOnly(true).removeValue(SUSPENDED_READ_ONLY_KEY);
       }
-      boolean created = current.getValue(CREATED_KEY) != null;
-      if (created) {
+      if (current.getValue(CREATED_KEY) != null) {
         warnings.addAll(applyQuotasAndGrants(admin, settings));
         builder.removeValue(CREATED_KEY);
       }
       if (!builder.build().equals(current)) {
-        admin.modifyTable(builder.build());
-      }
-      if (created) {
-        // The alter has granted the table to its OWNER again.
-        applyQuotasAndGrants(admin, settings);
+        OwnerGrants.modifyTable(admin, builder.build());
       }
       return warnings;
     }
@@ -193,70 +178,10 @@ public final class HBaseRevertTarget implements RevertTarget {
   @Override
   public List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema)
       throws IOException {
-    Map<byte[], CurrentRow> current = new TreeMap<>(Bytes.BYTES_COMPARATOR);
-    Map<byte[], Get> gets = new TreeMap<>(Bytes.BYTES_COMPARATOR);
-    List<MultiRowRangeFilter.RowRange> ranges = new ArrayList<>();
-    Scan scan =
-        new Scan()
-            .setRaw(true)
-            .readAllVersions()
-            .setAllowPartialResults(true)
-            .setReadType(Scan.ReadType.PREAD);
-    for (RowHistory row : rows) {
-      current.put(row.row(), new CurrentRow(new ArrayList<>(), new ArrayList<>()));
-      Get get = new Get(row.row()).readAllVersions();
-      for (RowHistory.Column column : row.columns()) {
-        if (currentSchema.findFamily(column.family()).isPresent() && !column.isOversized()) {
-          get.addColumn(column.family(), column.qualifier());
-          scan.addFamily(column.family());
-        }
-      }
-      if (get.hasFamilies()) {
-        gets.put(row.row(), get);
-        ranges.add(new MultiRowRangeFilter.RowRange(row.row(), true, row.row(), true));
-      }
-    }
-    if (!gets.isEmpty()) {
-      scan.withStartRow(ranges.get(0).getStartRow())
-          .withStopRow(ranges.get(ranges.size() - 1).getStopRow(), true)
-          .setFilter(new FilterList(new MultiRowRangeFilter(ranges), new KeyOnlyFilter()));
-      try (Table table = site.getConnection().getTable(name)) {
-        addCells(
-            Arrays.asList(table.get(List.copyOf(gets.values()))),
-            gets,
-            current,
-            CurrentRow::visible);
-        try (ResultScanner scanner = table.getScanner(scan)) {
-          addCells(scanner, gets, current, CurrentRow::stored);
-        } catch (UncheckedIOException e) {
-          throw e.getCause();
-        }
-      } catch (IOException e) {
-        throw translateFailure(e);
-      }
-    }
-    return List.copyOf(current.values());
-  }
-
-  /** Leaves out the columns that {@code gets} lack, of which a row may have millions. */
-  private static void addCells(
-      Iterable<Result> results,
-      Map<byte[], Get> gets,
-      Map<byte[], CurrentRow> rows,
-      Function<CurrentRow, List<Cell>> destination) {
-    for (Result result : results) {
-      if (!result.isEmpty()) {
-        List<Cell> cells = destination.apply(Objects.requireNonNull(rows.get(result.getRow())));
-        var columns = Objects.requireNonNull(gets.get(result.getRow())).getFamilyMap();
-        for (org.apache.hadoop.hbase.Cell stored : result.rawCells()) {
-          Cell cell = CellConverter.fromHBase(stored, 0);
-          Set<byte[]> qualifiers = columns.get(cell.family());
-          if (qualifiers != null
-              && (cell.type().isFamilyTombstone() || qualifiers.contains(cell.qualifier()))) {
-            cells.add(cell);
-          }
-        }
-      }
+    try (Table table = site.getConnection().getTable(name)) {
+      return CurrentRows.readRows(table, rows, currentSchema);
+    } catch (IOException e) {
+      throw translateFailure(e);
     }
   }
 

@@ -176,10 +176,7 @@ final class ColumnPlanner {
       return Optional.empty();
     }
     ColumnRevert plan =
-        !laterPuts.isEmpty()
-                || hasUnloggedPut()
-                || hasConcurrentPut()
-                || hasAmbiguousVersionDelete(unloggedTombstones)
+        !laterPuts.isEmpty() || hasUnloggedPut() || hasAmbiguousVersionDelete(unloggedTombstones)
             ? planBelowLaterWrite(expected, laterPuts)
             : planVersions(expected);
     if (!plan.hasWrites() && !plan.outcome().isConflict()) {
@@ -319,21 +316,6 @@ final class ColumnPlanner {
         && !hasVersion(
             listPuts(earlier, history.revertedLog(), later.undonePuts(), later.repeatedPuts()),
             newest);
-  }
-
-  /**
-   * A put that arrived after {@link #visible} was read is only in {@link #stored}. Under
-   * NEW_VERSION_BEHAVIOR, {@link #raiseFloor} would restore a version above it.
-   */
-  private boolean hasConcurrentPut() {
-    if (!family.newVersionBehavior()) {
-      return false;
-    }
-    Set<Long> known =
-        listPutTimestamps(
-            visible, earlier, history.revertedLog(), history.laterLog(), history.uncovered());
-    return listPutTimestamps(stored).stream()
-        .anyMatch(timestamp -> timestamp > bounds.range().to() && !known.contains(timestamp));
   }
 
   /** Keeps the newest version, and deletes the older ones that the range added. */

@@ -14,7 +14,8 @@ public interface RevertTarget {
    * One row at the source.
    *
    * @param visible every version that a read returns
-   * @param stored the keys of all stored puts and tombstones, read after {@code visible}
+   * @param stored the keys of all stored puts and tombstones, read after {@code visible}; under
+   *     NEW_VERSION_BEHAVIOR, only the puts that were also stored before
    */
   record CurrentRow(List<Cell> visible, List<Cell> stored) {
     static final CurrentRow EMPTY = new CurrentRow(List.of(), List.of());

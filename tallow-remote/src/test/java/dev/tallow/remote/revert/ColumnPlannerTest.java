@@ -164,24 +164,6 @@ class ColumnPlannerTest {
   }
 
   @Test
-  void putBetweenTheTwoReadsOfARowIsALaterWriteUnderNewVersionBehavior() {
-    TableSchema schema =
-        TableSchema.ofFamily(
-            new TableSchema.Family(
-                NAME, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, true));
-    Cell earlier = createPut(10, 1);
-    Cell tombstone = createTombstone(CellType.DELETE_COLUMN, 60);
-    RowHistory history = createHistory(List.of(earlier), List.of(tombstone), List.of());
-    var current =
-        new RevertTarget.CurrentRow(List.of(), List.of(createPut(150, 0), tombstone, earlier));
-
-    RowRevert plan = ColumnPlanner.planRow(history, current, schema, BOUNDS);
-
-    assertThat(plan.columns().get(0).outcome()).isEqualTo(ColumnRevert.Outcome.LATER_WRITE);
-    assertThat(plan.hasWrites()).isFalse();
-  }
-
-  @Test
   void conflictKeepsAnOldVersionThatTheRangeOnlyUncovered() {
     Cell reset =
         new Cell(

@@ -13,6 +13,7 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
 import org.apache.hadoop.hbase.security.access.Permission;
 import org.apache.hadoop.hbase.security.access.UserPermission;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +60,23 @@ abstract class GrantCases extends RestoreScenarioBase {
     getFixture().runJson(revert);
 
     assertThat(listSourceGrants(table)).doesNotContain(grant);
+  }
+
+  @Test
+  @Order(1)
+  void revertOfAFamilysDropKeepsTheOwnersGrant() throws Exception {
+    ComparedTenant tenant = new ComparedTenant(source, client, "owned", "t");
+    TableName table = tenant.getTable("t");
+    setOwner(table, "ann");
+    String from = Long.toString(tenant.waitUntilCurrent());
+    admin.deleteColumnFamily(table, Bytes.toBytes("b"));
+    UserPermission grant = createGrant("ann", Permission.newBuilder(table));
+    admin.grant(grant, false);
+
+    getFixture().runJson("revert", "owned", "--table", "t", "--from", from, "--yes");
+
+    assertThat(admin.getDescriptor(table).getColumnFamilyCount()).isEqualTo(3);
+    assertThat(listSourceGrants(table)).filteredOn(GrantCases::isOwnerGrant).containsExactly(grant);
   }
 
   private static void setOwner(TableName table, String owner) throws IOException {

@@ -1,0 +1,121 @@
+package dev.tallow.hbase.revert;
+
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.hbase.CellConverter;
+import dev.tallow.remote.revert.RevertTarget.CurrentRow;
+import dev.tallow.remote.revert.RowHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.filter.FilterList;
+import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
+import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
+import org.apache.hadoop.hbase.util.Bytes;
+
+/** Reads what the source has in the columns that a revert plans. */
+final class CurrentRows {
+  private CurrentRows() {}
+
+  static List<CurrentRow> readRows(Table table, List<RowHistory> rows, TableSchema currentSchema)
+      throws IOException {
+    Map<byte[], CurrentRow> current = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    Map<byte[], Get> gets = new TreeMap<>(Bytes.BYTES_COMPARATOR);
+    List<MultiRowRangeFilter.RowRange> ranges = new ArrayList<>();
+    Scan scan =
+        new Scan()
+            .setRaw(true)
+            .readAllVersions()
+            .setAllowPartialResults(true)
+            .setReadType(Scan.ReadType.PREAD);
+    for (RowHistory row : rows) {
+      current.put(row.row(), new CurrentRow(new ArrayList<>(), new ArrayList<>()));
+      Get get = new Get(row.row()).readAllVersions();
+      for (RowHistory.Column column : row.columns()) {
+        if (currentSchema.findFamily(column.family()).isPresent() && !column.isOversized()) {
+          get.addColumn(column.family(), column.qualifier());
+          scan.addFamily(column.family());
+        }
+      }
+      if (get.hasFamilies()) {
+        gets.put(row.row(), get);
+        ranges.add(new MultiRowRangeFilter.RowRange(row.row(), true, row.row(), true));
+      }
+    }
+    if (!gets.isEmpty()) {
+      scan.withStartRow(ranges.get(0).getStartRow())
+          .withStopRow(ranges.get(ranges.size() - 1).getStopRow(), true)
+          .setFilter(new FilterList(new MultiRowRangeFilter(ranges), new KeyOnlyFilter()));
+      Set<Cell> earlierKeys = new TreeSet<>(Cell::compareKeys);
+      if (currentSchema.families().stream().anyMatch(TableSchema.Family::newVersionBehavior)) {
+        scanCells(table, scan, gets, earlierKeys::add);
+      }
+      readCells(
+          Arrays.asList(table.get(List.copyOf(gets.values()))),
+          gets,
+          cell -> Objects.requireNonNull(current.get(cell.row())).visible().add(cell));
+      scanCells(
+          table,
+          scan,
+          gets,
+          cell -> {
+            if (!isConcurrentPut(cell, earlierKeys, currentSchema)) {
+              Objects.requireNonNull(current.get(cell.row())).stored().add(cell);
+            }
+          });
+    }
+    return List.copyOf(current.values());
+  }
+
+  /**
+   * Under NEW_VERSION_BEHAVIOR a version is restored above every stored put, which must not include
+   * one that arrived after the visible cells were read.
+   */
+  private static boolean isConcurrentPut(Cell cell, Set<Cell> earlierKeys, TableSchema schema) {
+    return cell.type() == CellType.PUT
+        && schema.findFamily(cell.family()).orElseThrow().newVersionBehavior()
+        && !earlierKeys.contains(cell);
+  }
+
+  private static void scanCells(
+      Table table, Scan scan, Map<byte[], Get> gets, Consumer<Cell> consumer) throws IOException {
+    // A scanner changes its scan.
+    try (ResultScanner scanner = table.getScanner(new Scan(scan))) {
+      readCells(scanner, gets, consumer);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  /** Leaves out the columns that {@code gets} lack, of which a row may have millions. */
+  private static void readCells(
+      Iterable<Result> results, Map<byte[], Get> gets, Consumer<Cell> consumer) {
+    for (Result result : results) {
+      if (!result.isEmpty()) {
+        var columns = Objects.requireNonNull(gets.get(result.getRow())).getFamilyMap();
+        for (org.apache.hadoop.hbase.Cell stored : result.rawCells()) {
+          Cell cell = CellConverter.fromHBase(stored, 0);
+          Set<byte[]> qualifiers = columns.get(cell.family());
+          if (qualifiers != null
+              && (cell.type().isFamilyTombstone() || qualifiers.contains(cell.qualifier()))) {
+            consumer.accept(cell);
+          }
+        }
+      }
+    }
+  }
+}
