@@ -4,35 +4,35 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 
 ## Open
 
-- [Continuous DDL keeps a promoted tenant without a backup](bug-continuous-ddl-blocks-promoted-fulls.md)
-- [A drop during an exclusion ends a pause](bug-excluded-drop-ends-pause.md)
-- [A full repository stalls a running restore](bug-full-repository-stalls-running-restore.md)
-- [A master without HDFS and ZooKeeper can lose DDL without a gap](bug-isolated-master-loses-ddl.md)
-- [A failback after --keep-copy returns purged tombstones to the source](bug-keep-copy-failback-restores-purged-tombstones.md)
-- [A RegionServer that dies in a NameNode outage can hide a gap](bug-namenode-outage-loses-loss-record.md)
-- [A new namespace ends the pause of its predecessor](bug-new-namespace-ends-pause.md)
-- [A standby's column briefly lacks a version under `NEW_VERSION_BEHAVIOR`](bug-nvb-standby-briefly-lacks-version.md)
-- [A restore shows a version that a flush had dropped below an expiring one](bug-restore-uncovers-dropped-version.md)
+- [With every agent down, a breach's webhook waits for an agent](bug-breach-alert-waits-for-agent.md)
+- [After a cell's own TTL, copies can differ in an overwritten version](bug-expiry-uncovers-unlogged-version.md)
+- [A full repository keeps a failback in `freezing` or `replaced` from being abandoned](bug-full-repository-blocks-failback-abandon.md)
+- [Frequent splits or crashes keep a promoted tenant without a backup](bug-reopened-region-loses-promoted-cut.md)
 - [A rollback during trimming can leave a commit log corrupt](bug-rollback-corrupts-commit-log.md)
-- [With `hbase.wal.split.to.hfile`, a crash can change a standby](bug-split-to-hfile-changes-standby.md)
-- [Unsealed schema changes count against no cap](bug-unsealed-ddl-exceeds-cap.md)
+- [After a rollback of the source's HDFS, a newer tenant stays stalled](bug-source-rollback-stalls-newer-tenant.md)
+- [Agents that reach different servers exceed `link.bandwidth`](bug-two-arbiters-exceed-bandwidth.md)
+- [The master's journal counts against no cap](bug-unread-journal-exceeds-cap.md)
+- [A cell that HBase cannot read keeps its tenant's fulls from completing](bug-unreadable-cell-blocks-fulls.md)
 
 ## Fixed
 
 - [An agent clock that was briefly ahead shifted all later commit times](bug-agent-clock-step-persists.md)
 - [An agent without a link kept its tenants](bug-agent-without-link-keeps-tenants.md)
 - [An alter during a compaction made the chain lose an unmasked put](bug-alter-during-compaction-loses-put.md)
+- [Copies lacked the grant that an alter makes](bug-alter-grant-not-captured.md)
 - [Copies stayed wrong after an alter that did not reopen regions](bug-alter-without-reopen-corrupts-copies.md)
 - [An erasure failed while the applier dropped the same standby](bug-applier-fences-erasure.md)
 - [The audit log omitted a padded request's parameters](bug-audit-omits-padded-request.md)
 - [A family name that is not UTF-8 aborted remote RegionServers](bug-binary-family-aborts-remote-replay.md)
 - [Copies lacked cells of a family whose name is not UTF-8](bug-binary-family-name-loses-cells.md)
+- [A restore to a dead source could stall other tenants' standbys](bug-blocked-source-restore-stalls-standbys.md)
 - [A bulk load took the link from a tenant of higher priority](bug-bulk-load-blocks-other-tenant.md)
 - [Two files of one bulk load shared a key, and copies kept the wrong value](bug-bulk-load-equal-keys.md)
 - [A bulk load of 1,200 files into a region stalled every tenant](bug-bulk-load-many-files-stalls-all.md)
 - [Loading a MOB family's store files made its copies unreadable](bug-bulk-load-mob-references.md)
 - [Rows that were loaded under another family name were missing from every backup](bug-bulk-load-other-family.md)
 - [A bulk-loaded cell without a valid type was deleted only in the copies](bug-bulk-load-untyped-cells.md)
+- [The fault campaign accepted a late recovery](bug-campaign-accepts-late-recovery.md)
 - [One expired cell TTL withdrew a chain](bug-cell-ttl-suspects-chain.md)
 - [A smaller `full.chunk-size` on the servers withdrew every chain](bug-chunk-size-false-mismatch.md)
 - [An erased tenant's standby namespace came back](bug-claim-recreates-erased-namespace.md)
@@ -43,6 +43,8 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A full stayed complete after the collector deleted its shared pack](bug-collector-deletes-from-older-copy.md)
 - [A compaction that failed after its marker purged tombstones only in the copies](bug-compaction-fails-after-purge-marker.md)
 - [Compacting a backfill exhausted the heap](bug-compaction-heap-after-outage.md)
+- [Reverts of several tables with large cells stopped the server at every start](bug-concurrent-reverts-exhaust-heap.md)
+- [Continuous DDL kept a promoted tenant without a backup](bug-continuous-ddl-blocks-promoted-fulls.md)
 - [A bulk-loaded file with one corrupt block stalled its tenant](bug-corrupt-bulk-load-stalls-tenant.md)
 - [A damaged catalog of a finished promotion captured the tenant's name](bug-corrupt-finished-promotion-blocks-tenant.md)
 - [After a crash, a purge did not cover the last bulk load](bug-crash-reuses-load-sequence-id.md)
@@ -65,16 +67,21 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [The cuts before a namespace's drop ignored DDL that capture had not read](bug-dropped-namespace-cuts-ignore-ddl.md)
 - [A dropped promoted namespace could not be retired](bug-dropped-promoted-namespace-stuck.md)
 - [`backup drops` omitted dropped families](bug-drops-omit-families.md)
+- [Two jobs of the same revert brought back deleted rows](bug-duplicate-revert-revives-deleted-row.md)
 - [A commit into an emptied repository stalled its tenant](bug-emptied-repository-stalls-tenant.md)
+- [An empty time in a request selected the default](bug-empty-time-means-now.md)
 - [A cell with tags made an encrypted WAL unreadable](bug-encrypted-wal-with-tags.md)
 - [An erasure left the tenant's key](bug-erase-leaves-data-key.md)
 - [A tenant that failed back to a rebuilt source could not be erased](bug-erase-refused-after-rebuilt-source.md)
 - [The repeated drop of an erased tenant left its successor without a gap](bug-erased-id-hides-repeated-drop.md)
 - [A command for a recreated namespace discarded its predecessor's last writes](bug-eviction-discards-predecessors-log.md)
+- [A drop during an exclusion ended a pause](bug-excluded-drop-ends-pause.md)
 - [An expiry failed a running drill](bug-expiry-fails-running-drill.md)
 - [A failback dropped source changes that no backup had](bug-failback-drops-unrecorded-source-changes.md)
 - [A failback undid merges and exceeded the region quota](bug-failback-exceeds-region-quota.md)
+- [`standby failback` gave up after 10 s, whatever its timeout](bug-failback-ignores-timeout.md)
 - [A failback brought back removed quotas](bug-failback-keeps-removed-quota.md)
+- [`standby failback` reported an earlier failback during a promotion](bug-failback-reports-earlier-failback.md)
 - [A failback reset a table's store file tracker](bug-failback-resets-store-file-tracker.md)
 - [An agent restart after the seal stalled a failback](bug-failback-restart-after-seal.md)
 - [A release that timed out ended a later hold](bug-failed-release-ends-later-hold.md)
@@ -82,14 +89,17 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Three failover steps lacked a check](bug-failover-steps-without-evidence.md)
 - [Raising the limits of a family named `c++` stalled every tenant](bug-family-name-plus-stalls-all.md)
 - [A flush during a compaction dropped a put that copies then unmasked](bug-flush-drops-masked-version.md)
+- [A master that froze while it took over gave every tenant a false gap](bug-frozen-master-gaps-all.md)
 - [A full completed twice under one id](bug-full-completes-twice.md)
 - [A full just before a compaction's commit kept its purged tombstones](bug-full-keeps-purged-tombstones.md)
 - [A full of a split region chose another value among equal loaded keys](bug-full-misorders-split-loads.md)
 - [A full restored a loaded put that a compaction had dropped](bug-full-replays-purged-load.md)
 - [A full repository refused promotions](bug-full-repository-refuses-promotions.md)
 - [A full repository refused restores](bug-full-repository-refuses-restores.md)
+- [A full repository stalled a running restore](bug-full-repository-stalls-running-restore.md)
 - [A full's snapshot counted against the tenant's space quota](bug-full-snapshot-exceeds-space-quota.md)
 - [Copies differed from the source around tombstones](bug-fuzzer-masked-cells-differ.md)
+- [A gap could free a region's opening before its predecessors were read](bug-gap-frees-unordered-opening.md)
 - [`healthy` allowed a sync point of twice the lag limit](bug-healthy-at-twice-the-lag-limit.md)
 - [DDL or a bulk load during a backlog gave its tenant a `cap_breach`](bug-hold-during-backlog-breaches-cap.md)
 - [A promotion ended a hold](bug-hold-ignored-after-promotion.md)
@@ -101,7 +111,9 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A table attribute with an invalid value kept a copy's region from opening](bug-invalid-attribute-blocks-copies.md)
 - [One mistyped family attribute stalled every tenant](bug-invalid-family-attribute-stalls-all.md)
 - [One tenant's 1,001st table invalidation gave its RegionServer's tenants a gap](bug-invalidations-give-other-tenants-a-gap.md)
+- [A master without HDFS and ZooKeeper could lose DDL without a gap](bug-isolated-master-loses-ddl.md)
 - [`promote --keep-copy` applied the log that a hold kept out](bug-keep-copy-applies-held-log.md)
+- [A failback after --keep-copy returned purged tombstones to the source](bug-keep-copy-failback-restores-purged-tombstones.md)
 - [A copy that was promoted with --keep-copy kept purged tombstones](bug-keep-copy-keeps-purged-tombstones.md)
 - [Tombstones that the source had dropped withdrew a chain](bug-kept-deletes-false-mismatch.md)
 - [A dry run with `--keep-copy` predicted a sync point beyond an unproven net segment](bug-kept-sync-point-ignores-net-segment.md)
@@ -117,14 +129,17 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A bulk load under a dropped table's own master key could never be read](bug-load-under-dropped-master-key.md)
 - [A family name of 111 to 127 bytes made complete backups unrestorable](bug-long-family-name-not-restorable.md)
 - [A full that repaired no gap reported `rebaseline_complete`](bug-long-full-reports-rebaseline.md)
+- [A restored table with a long name answered reads before it had its rows](bug-long-name-restore-reads-empty.md)
 - [A namespace of more than 241 bytes got no backup](bug-long-namespace-has-no-backup.md)
 - [A restore to a long namespace made the remote master loop and fill HDFS](bug-long-namespace-loops-remote-master.md)
 - [A row key of 32,767 bytes stalled the standby](bug-long-row-key-stalls-standby.md)
+- [Backfill that an older repository lacked was reported as a loss of capture](bug-lost-backfill-blames-capture.md)
 - [A lost backfill was reported as a shorter gap than it caused](bug-lost-backfill-gap-too-short.md)
 - [Lost backfill set no metric](bug-lost-backfill-sets-no-metric.md)
 - [One lost commit file discarded the hold after it](bug-lost-commit-discards-hold.md)
 - [The remedy for a lost promoted copy removed its TTLs](bug-lost-copy-runbook-removes-ttls.md)
 - [An older spool kept a dropped tenant id for ever](bug-lost-drop-stalls-recreated-namespace.md)
+- [A full with a lost HDFS block stayed complete](bug-lost-hdfs-block-keeps-full-complete.md)
 - [The gap of a lost tenant id reordered the writes after it](bug-lost-id-gap-reorders-writes.md)
 - [One lost manifest stopped the repairs of all fulls](bug-lost-manifest-blocks-repairs.md)
 - [The loss of the newest commit ended a hold](bug-lost-newest-commit-ends-hold.md)
@@ -146,15 +161,22 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A restore by name did not find an earlier promotion's backup](bug-name-misses-earlier-promotions-backup.md)
 - [A closed NameNode connection failed an intact full](bug-namenode-disconnect-fails-intact-backup.md)
 - [A NameNode outage during an alter lost it without a gap](bug-namenode-outage-loses-ddl.md)
+- [A RegionServer that died in a NameNode outage could hide a gap](bug-namenode-outage-loses-loss-record.md)
 - [A NameNode outage during a WAL roll lost a whole WAL without a gap](bug-namenode-outage-skips-wal.md)
+- [A new namespace ended the pause of its predecessor](bug-new-namespace-ends-pause.md)
 - [An adopted tenant had no standby after its failback](bug-no-standby-after-adopted-failback.md)
 - [A table name with a digit outside ASCII failed its tenant's fulls](bug-non-ascii-digit-fails-fulls.md)
 - [Lowering VERSIONS under NEW_VERSION_BEHAVIOR left extra rows in copies](bug-nvb-lowered-versions.md)
 - [Under NEW_VERSION_BEHAVIOR, one request was applied twice](bug-nvb-put-and-delete-in-one-request.md)
+- [Under `NEW_VERSION_BEHAVIOR`, a running revert overwrote acknowledged puts](bug-nvb-revert-overwrites-concurrent-put.md)
+- [A standby's column briefly lacked a version under `NEW_VERSION_BEHAVIOR`](bug-nvb-standby-briefly-lacks-version.md)
 - [Under NEW_VERSION_BEHAVIOR, two row deletes in one request hid rows in copies](bug-nvb-two-family-deletes.md)
 - [An older repository erased a copy that a failback had frozen](bug-older-repository-erases-frozen-copy.md)
+- [A repository from during a promotion left both sites read-only](bug-older-repository-fences-both-sites.md)
+- [An older repository forgot a tenant that began at the remote site](bug-older-repository-forgets-adopted-tenant.md)
 - [Staging namespaces stayed after an older copy replaced the repository](bug-older-repository-leaves-staging.md)
 - [An older repository lost a namespace's drop](bug-older-repository-loses-drop.md)
+- [An older repository lacked a recorded retention](bug-older-repository-loses-retention.md)
 - [An older repository copy repeated a finished failback](bug-older-repository-repeats-failback.md)
 - [An older repository repeated a promotion after its failback](bug-older-repository-repeats-promotion.md)
 - [An older repository undid holds, releases and revocations](bug-older-repository-reverts-controls.md)
@@ -172,6 +194,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [An exception in a tenant's `postDelete` leaked the plugin's lock](bug-post-hook-lock-leak.md)
 - [A waiting promotion filled the day's audit directory](bug-promote-polling-fills-audit-directory.md)
 - [A promoted copy stayed read-only](bug-promoted-copy-stays-read-only.md)
+- [Large or blocked promoted tenants stopped the others' backups](bug-promoted-fulls-wait-for-others.md)
 - [A promoted copy's snapshots counted against its space quota](bug-promoted-snapshot-exceeds-space-quota.md)
 - [With one promoted tenant, a wrong remote clock expired other tenants' backups](bug-promoted-tenant-lifts-clock-bound.md)
 - [A promotion dropped the recorded retention](bug-promotion-drops-recorded-retention.md)
@@ -185,8 +208,10 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A queued full kept a small tenant from its re-baseline](bug-queued-full-blocks-rebaseline.md)
 - [A cut before a namespace drop restored without its quotas](bug-quotas-lost-before-drop.md)
 - [Raising a limit of a disabled table withdrew a chain](bug-raise-on-disabled-table-suspects-backups.md)
+- [Fulls stayed stalled after `full.read-rate` was raised](bug-raised-read-rate-has-no-effect.md)
 - [A server that could read but not write the repository kept its tenants](bug-read-only-server-keeps-tenants.md)
 - [Setting `READONLY` during a full stopped the full and locked the table](bug-readonly-during-full-locks-table.md)
+- [A re-baseline read unchanged store files](bug-rebaseline-reads-sparse-objects.md)
 - [A rebuilt source erased the standby of `default`](bug-rebuilt-source-erases-default-standby.md)
 - [WAL replay brought back recently written cells without a gap](bug-recent-wal-replay-not-logged.md)
 - [Recreating a namespace deleted its held standby](bug-recreated-namespace-erases-held-standby.md)
@@ -199,7 +224,9 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A loss of capture that only the remote site recorded sent no alert](bug-remote-capture-loss-sends-no-alert.md)
 - [A removal after a drop hid the next namespace of that name](bug-remove-after-drop-hides-successor.md)
 - [Removing a `keep-*` key deleted the kept fulls](bug-removed-keep-key-expires.md)
+- [Removing a recreated namespace stopped eviction](bug-removed-successor-blocks-eviction.md)
 - [A repeated revert of a drop recreated a family that was dropped later](bug-repeated-revert-recreates-dropped-family.md)
+- [A repeated revert of a drop gave back revoked grants](bug-repeated-revert-restores-revoked-grant.md)
 - [`report` understated the worst age after a target was lowered](bug-report-understates-age.md)
 - [An outage of the repository sent no alert](bug-repository-outage-sends-no-alert.md)
 - [A version delete just before a compaction's commit lost a put](bug-reset-before-purge-commit.md)
@@ -211,6 +238,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A restore lacked the splits after the newest full](bug-restore-ignores-splits.md)
 - [A restore published its tables and grants in a namespace that was taken while it ran](bug-restore-into-taken-namespace.md)
 - [A restore after a truncation had the earlier regions](bug-restore-keeps-truncated-regions.md)
+- [A restore showed a version that a flush had dropped below an expiring one](bug-restore-uncovers-dropped-version.md)
 - [Restored tables with coprocessors kept an attribute of the restore](bug-restored-table-keeps-clone-marker.md)
 - [Other tenants' restores hid a tenant's jobs](bug-restores-of-others-hide-a-tenants-jobs.md)
 - [A resumed restore wrote into another tenant's namespace](bug-resume-skips-tenant-check.md)
@@ -219,6 +247,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A resumed server promoted a live tenant's standby](bug-resumed-server-promotes-standby.md)
 - [`keys retire` ignored running servers after the repository was emptied](bug-retire-ignores-server-after-empty-repository.md)
 - [A retirement during the creation of a tenant's key stalled that tenant](bug-retire-races-with-new-tenant-key.md)
+- [A revert that altered a table gave its owner every right](bug-revert-alter-restores-revoked-owner-grant.md)
 - [A raised limit blocked a revert](bug-revert-blocked-by-raised-limit.md)
 - [Increments inherited a revert's shortened TTL](bug-revert-cell-ttl-expires-later-writes.md)
 - [A revert's counts omitted an interrupted batch](bug-revert-counts-omit-batch.md)
@@ -253,6 +282,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [`seed export` needed an operator's token at the source](bug-seed-export-needs-operator-token.md)
 - [A server clock that was briefly ahead stopped scheduled fulls and drills](bug-server-clock-step-stops-fulls.md)
 - [A standby backlog of large cells exhausted the server's heap](bug-server-heap-large-cells.md)
+- [A RegionServer that started during a NameNode outage gave every tenant a needless gap](bug-server-start-without-namenode-gap.md)
 - [A server without the repository kept its tenants](bug-server-without-repository-keeps-tenants.md)
 - [A brief backlog after a spool swap gave a tenant a new id](bug-shard-pressure-changes-tenant-id.md)
 - [A simulation seed did not always repeat its run](bug-simulation-seed-does-not-repeat.md)
@@ -265,6 +295,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A compaction after a split purged a tombstone without a marker](bug-split-compaction-purge-not-logged.md)
 - [A split during a scan brought back deleted rows at the source](bug-split-revives-compacted-file.md)
 - [With `hbase.wal.split.to.hfile`, a crash changed the source without log or gap](bug-split-to-hfile-changes-source.md)
+- [With `hbase.wal.split.to.hfile`, a crash changed a standby](bug-split-to-hfile-changes-standby.md)
 - [An agent could start a step of an ended failback](bug-stale-agent-starts-ended-failback.md)
 - [A new owner declared intact backfill lost](bug-stale-backfill-watermark.md)
 - [An obsolete bulk load kept the budget for held files](bug-stale-load-holds-fill-wal-budget.md)
@@ -274,7 +305,9 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A version delete removed loaded cells with the greatest timestamp from the standby](bug-standby-drops-max-timestamp-cells.md)
 - [WAL replay brought a dropped family's cells back to the standby](bug-standby-replays-dropped-family.md)
 - [With 400 queued baselines, status lost the remote site](bug-status-fails-with-queued-baselines.md)
+- [A held or disabled standby missed a promotion that the repository had lost](bug-stopped-applier-misses-promotion.md)
 - [A family with stripe compaction stalled the standby](bug-stripe-family-stalls-standby.md)
+- [Unfinished region procedures stalled other tenants' standbys](bug-stuck-procedures-stall-other-standbys.md)
 - [A standby without progress was not listed as a problem](bug-stuck-standby-is-no-problem.md)
 - [A region that reopened without the plugin caused no gap](bug-table-attribute-unloads-plugin.md)
 - [A clone during a long full stopped the tenant's recovery point](bug-table-full-waits-for-running-full.md)
@@ -287,12 +320,14 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A tenant's throttle kept a revert from changing any row](bug-throttle-stalls-revert.md)
 - [A used-up read throttle stopped a promoted tenant's backups](bug-throttle-stops-promoted-backups.md)
 - [A truncated S3 listing was not retried](bug-truncated-s3-listing-not-retried.md)
+- [A truncation after a split deleted files that snapshots, clones and capture needed](bug-truncation-deletes-split-parent.md)
 - [A truncation removed a table's grants from the standby](bug-truncation-removes-standby-grants.md)
 - [Two lost commit files deleted all of a tenant's backups](bug-two-lost-commits-delete-backups.md)
 - [A revert overwrote a later write after another was repeated and undone](bug-undone-revert-hides-later-write.md)
 - [`uninstall` missed a running agent of an earlier release](bug-uninstall-misses-older-agents.md)
 - [A reinstall left no gap if the earlier plugin kept no counters](bug-uninstall-without-counters-leaves-no-gap.md)
 - [One unreadable snapshot stopped the pinned cap for all](bug-unreadable-snapshot-stops-pinned-cap.md)
+- [Unsealed schema changes counted against no cap](bug-unsealed-ddl-exceeds-cap.md)
 - [One cell of type `Maximum` gave a RegionServer's other tenants a gap](bug-untyped-cell-gives-all-tenants-a-gap.md)
 - [A configuration update lifted the fence of a promoted tenant's source](bug-update-config-lifts-source-fence.md)
 - [A configuration update during a major compaction made copies lack rows](bug-update-config-loses-purge.md)
