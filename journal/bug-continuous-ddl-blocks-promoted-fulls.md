@@ -7,3 +7,4 @@
 - **Cost:** Such a request waits for at most 50 s in one of the master's handlers. None is refused.
 - **Not covered:** [Reopenings that the master cannot delay for long enough](bug-reopened-region-loses-promoted-cut.md).
 - **Test:** `StandbyApplierIT.secondCutSucceedsUnderContinuousChanges`.
+- **On a running cluster:** Three fulls completed while four clients altered, moved, created and dropped tables without a pause. None of their 194 changes failed, and the longest took 5.3 s.

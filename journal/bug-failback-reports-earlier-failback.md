@@ -6,3 +6,4 @@
 - **Fix:** It refuses a tenant whose promotion has no branch yet, also if a full repository has not recorded it.
 - **Cost:** None.
 - **Test:** `StandbyProtectionTest.pendingPromotionRefusesAFailback`.
+- **The tester's script:** passes.

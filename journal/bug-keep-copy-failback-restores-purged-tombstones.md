@@ -6,3 +6,4 @@
 - **Fix:** A cut asks each region for its guard's sequence id, and `StaleTombstoneFilter` omits the tombstones within both of the guard's bounds. A freeze keeps the guard, so the last full has the clients' own tombstones. No backup waits for a compaction.
 - **Cost:** Like the guard's major compaction, the full also omits tombstones within the bounds that the source still had. Once a region has reopened, or in a disabled table, that includes a client's tombstone whose timestamp is within the bound. No scan changes.
 - **Test:** `PromotionCases.cutOfAKeptCopyHasNoPurgedTombstone`, which was an expected failure, and `cutOfAFrozenKeptCopyHasTheTombstonesThatMaskItsWrites`.
+- **On a running cluster:** The source shows all 100 puts after the failback.

@@ -6,3 +6,4 @@
 - **Fix:** Both are one commit, so the branch returns under its id, and the source ends it. A pending promotion in such a copy also made a frozen copy writable; it is now cancelled, as for a reloaded one.
 - **Cost:** A request that arrives before the server has seen the frozen copy must be repeated, which a waiting `tallow standby promote` does.
 - **Test:** `StandbyProtectionTest.repositoryThatEndsWithAPromotionRecreatesTheSameBranch`, `pendingPromotionOfAnOlderRepositoryDoesNotUnfreezeTheCopy`.
+- **On a running cluster:** Six tenants got copies without their branch and their last 0 to 5 commits. Those without one or two commits were read-only at both sites before the fix, and none was after it.

@@ -6,3 +6,4 @@
 - **Fix:** Such an applier reads the fence at its start and every `standby.check-interval`.
 - **Cost:** That read. Its failure is only logged.
 - **Test:** `StandbyProtectionTest.stoppedApplierRecordsAPromotionThatTheRepositoryLost`.
+- **The tester's script:** passes.

@@ -151,6 +151,23 @@ class ThrottledCopyIT {
   }
 
   @Test
+  @ExpectedToFail(value = "only writable copies are listed", withExceptions = AssertionError.class)
+  void frozenCopyIsListedForItsRecovery() throws Exception {
+    TenantId holder = new TenantId("forgotten", 1);
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        HBaseStandby standby = new HBaseStandby(site);
+        Admin admin = site.getConnection().getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create(holder.name()).build());
+      var copies = new HBasePromotedCopies(site, standby);
+      copies.markPromoted(holder, 1);
+
+      copies.freezeCopy(holder, 3, new TenantId(holder.name(), 7));
+
+      assertThat(copies.listPromotedCopies()).contains(holder);
+    }
+  }
+
+  @Test
   void snapshotOfAPromotedCopyCountsAgainstNoSpaceQuota() throws Exception {
     TableName table = TableName.valueOf("limited");
     try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
