@@ -48,6 +48,7 @@ import org.apache.hadoop.hbase.quotas.RpcThrottlingException;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.security.AccessDeniedException;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.jspecify.annotations.Nullable;
 
 /** Reverts a table through HBase's client API, so its writes are captured like any others. */
 public final class HBaseRevertTarget implements RevertTarget {
@@ -145,7 +146,7 @@ public final class HBaseRevertTarget implements RevertTarget {
   }
 
   @Override
-  public List<String> finishTable(NamespaceSettings settings) throws IOException {
+  public List<String> finishTable(@Nullable NamespaceSettings settings) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       TableDescriptor current = admin.getDescriptor(name);
       List<String> warnings = new ArrayList<>(TableAdapter.listWarnings(current));
@@ -153,7 +154,7 @@ public final class HBaseRevertTarget implements RevertTarget {
       if (current.getValue(SUSPENDED_READ_ONLY_KEY) != null) {
         builder.setReadOnly(true).removeValue(SUSPENDED_READ_ONLY_KEY);
       }
-      if (current.getValue(CREATED_KEY) != null) {
+      if (settings != null && current.getValue(CREATED_KEY) != null) {
         warnings.addAll(applyQuotasAndGrants(admin, settings));
         builder.removeValue(CREATED_KEY);
       }

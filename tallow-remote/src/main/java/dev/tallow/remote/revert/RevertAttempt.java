@@ -81,7 +81,7 @@ final class RevertAttempt {
       }
       if (revertRows(state, table, range)) {
         if (changesSchema) {
-          warnings.addAll(target.finishTable(image.getSettings()));
+          warnings.addAll(target.finishTable(range.dropsTable() ? image.getSettings() : null));
         }
         RevertJob complete =
             new RevertJob(

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The source's table, as a revert reads and changes it. Every method may be repeated. */
 public interface RevertTarget {
@@ -42,9 +43,10 @@ public interface RevertTarget {
 
   /**
    * Undoes what {@link #prepareTable} changed only for the revert's writes. A table that it created
-   * gets its quotas and grants in {@code settings}, once. Returns warnings.
+   * gets its quotas and grants in {@code settings}, once; they are null unless the range has its
+   * drop. Returns warnings.
    */
-  List<String> finishTable(NamespaceSettings settings) throws IOException;
+  List<String> finishTable(@Nullable NamespaceSettings settings) throws IOException;
 
   /** Reads the changed columns of {@code rows}, which are in ascending order. */
   List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema) throws IOException;

@@ -176,6 +176,21 @@ class RevertRunnerTest {
   }
 
   @Test
+  void onlyTheRevertOfATablesDropOffersQuotasAndGrants() throws IOException {
+    long from = putColumns(1);
+    source.dropTable();
+    runJob(submitJob(from, source.sealSegment()));
+    assertThat(source.offeredSettings).isNotNull();
+    source.logOperation(new Operation.CreateTable(ScriptedSource.SCHEMA, List.of()));
+    long laterFrom = putColumns(1);
+    recreateFamily();
+
+    runJob(submitJob(laterFrom, source.sealSegment()));
+
+    assertThat(source.offeredSettings).isNull();
+  }
+
+  @Test
   void countsIncludeABatchWhoseAttemptFailed() throws IOException {
     RevertSpec spec = submitJob(putColumns(3), deleteRow());
     source.afterWrite =

@@ -46,6 +46,9 @@ final class ScriptedSource implements RevertTarget {
 
   boolean hasTable;
 
+  /** The argument of the last {@link #finishTable}. */
+  NamespaceSettings offeredSettings;
+
   /** A read of more rows is throttled. */
   int maxReadRowCount = Integer.MAX_VALUE;
 
@@ -152,6 +155,7 @@ final class ScriptedSource implements RevertTarget {
 
   @Override
   public List<String> finishTable(NamespaceSettings settings) {
+    offeredSettings = settings;
     return List.of();
   }
 
