@@ -61,14 +61,8 @@ class FullSimulationTest extends FullSimulationTestBase {
     putRows(table, 10, 1, 10);
     putRows(simulation.source.getTable("acme", "damaged"), 1, 1, 10);
     simulation.source.damagedTables.add("damaged");
-    Backup full = catalog.startFull(Backup.Reason.OPERATOR, false);
 
-    for (int stepCount = 0; stepCount < 100; stepCount++) {
-      simulation.step();
-    }
-
-    assertThat(catalog.refresh().findBackup(full.id()).orElseThrow().state())
-        .isEqualTo(Backup.State.COMPLETE);
+    assertThat(simulation.runFull(catalog).state()).isEqualTo(Backup.State.COMPLETE);
   }
 
   @Test
