@@ -7,4 +7,4 @@
 - **Open on S3,** which has no rename. `If-Match` does not help, because the copy's object has the same content. Skipping the hole would lose acknowledged commits after real damage. Each commit could repeat its parent's changes, which doubles every log.
 - **Also open,** on every store: a rollback and another writer's commit both fall [within 250 ms of a create](log-trimming-after-rollback.md#result).
 - **Cost.** Two more NameNode calls for each checkpoint.
-- **Test.** `CommitLogRollbackTest.lateDeletionOnAFileSystemLeavesTheOlderCopyWhole` and `ObjectStoreContractIT.deletionTakesEffectOnlyWhileItsTrashDirectoryExists`. For S3, `CommitLogRollbackTest.writerThatDiesAfterALateDeletionPreservesTheOlderState` is expected to fail.
+- **Test.** `CommitLogRollbackTest.lateDeletionOnAFileSystemLeavesTheOlderCopyWhole` and `ObjectStoreContractIT.deletionTakesEffectOnlyWhileItsTrashDirectoryExists`. For S3, `CommitLogRollbackTest.writerThatDiesAfterALateDeletionPreservesTheOlderState` is expected to fail, and for the 250 ms, `writerWhoseCommitWasReplacedWithoutAPauseCanCommitTwiceMore`.

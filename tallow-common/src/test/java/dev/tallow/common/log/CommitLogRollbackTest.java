@@ -103,10 +103,8 @@ class CommitLogRollbackTest extends CommitLogTestBase {
         .open("log", new Machine());
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {0, 60_000})
-  void writerWhoseCommitWasReplacedBeforeItsListingFollowsTheStore(long pauseMillis)
-      throws IOException {
+  /** Returns a writer whose commit 2 was replaced by another's before its confirming listing. */
+  private CommitLog<State, Operation> appendReplacedCommit(long pauseMillis) throws IOException {
     appendMany("kept", 1);
     Task pause =
         () -> {
@@ -117,6 +115,15 @@ class CommitLogRollbackTest extends CommitLogTestBase {
     CommitLog<State, Operation> paused = openPausedLog("list", 3, pauseMillis, pause);
 
     append(paused, "replaced");
+    return paused;
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {0, 60_000})
+  void writerWhoseCommitWasReplacedBeforeItsListingFollowsTheStore(long pauseMillis)
+      throws IOException {
+    CommitLog<State, Operation> paused = appendReplacedCommit(pauseMillis);
+
     // A writer that detects its pause commits again, so it can also build on the result.
     append(pauseMillis > 0 ? paused : openLog(store), "later");
 
@@ -124,6 +131,19 @@ class CommitLogRollbackTest extends CommitLogTestBase {
         .isEqualTo(readTables())
         .startsWith("kept0", "diverged0")
         .endsWith("later");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a writer does not read its commit again if it confirms it within 250 ms",
+      withExceptions = CorruptObjectException.class)
+  void writerWhoseCommitWasReplacedWithoutAPauseCanCommitTwiceMore() throws IOException {
+    CommitLog<State, Operation> writer = appendReplacedCommit(0);
+
+    append(writer, "second");
+    append(writer, "third");
+
+    assertThat(readTables()).startsWith("kept0", "diverged0").endsWith("second", "third");
   }
 
   @ParameterizedTest
