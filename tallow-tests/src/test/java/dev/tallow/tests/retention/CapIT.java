@@ -45,6 +45,7 @@ class CapIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final String BURSTING = "bursting";
   private static final String STEADY = "steady";
+  private static final String BREACH_ALERT = "cap_breach FIRING";
   private static final List<String> TENANTS = List.of(BURSTING, STEADY);
 
   @RegisterExtension
@@ -62,7 +63,9 @@ class CapIT {
   private static HistoryWorkload history;
   private static RetainedBytesMonitor monitor;
   private static AlertReceiver receiver;
-  private static List<String> alertsWithoutAgents = List.of();
+
+  /** Null until the receiver has been shown to get the alert from an agent. */
+  private static List<String> alertsWithoutAgents;
 
   @BeforeAll
   static void startTenants() throws Exception {
@@ -168,11 +171,13 @@ class CapIT {
     long maxArchivedBytes = CAP_BYTES / 4 + new CapBudget(CAP_BYTES).getLoanBytes();
     await().atMost(TIMEOUT).until(() -> monitor.measureArchivedWalBytes() < maxArchivedBytes);
     assertThat(listGapEvents(BURSTING, start)).isNotEmpty();
-    alertsWithoutAgents = receiver.listAlerts();
+    List<String> alertsBeforeRestart = receiver.listAlerts();
 
     for (String agent : agents) {
       FIXTURE.getCluster().startNode(agent);
     }
+    await().atMost(TIMEOUT).until(() -> receiver.listAlerts().contains(BREACH_ALERT));
+    alertsWithoutAgents = alertsBeforeRestart;
     waitUntilCurrent();
     FIXTURE.assertRestoresExactly(history, STEADY, cli.getStatus().get(STEADY).restorableTo());
     FIXTURE.assertRestoresExactly(burst, BURSTING, cli.getStatus().get(BURSTING).restorableTo());
@@ -204,7 +209,10 @@ class CapIT {
       value = "only agents post the source's alerts",
       withExceptions = AssertionError.class)
   void breachIsPostedWithEveryAgentDown() {
-    assertThat(alertsWithoutAgents).anyMatch(alert -> alert.startsWith("cap_breach FIRING"));
+    assertThat(
+            Objects.requireNonNull(
+                alertsWithoutAgents, "pluginEnforcesTheCapWithEveryAgentDown must run first"))
+        .contains(BREACH_ALERT);
   }
 
   private static void archiveWals() throws Exception {
