@@ -5,4 +5,4 @@
 - **Cause:** A region that closes loses the cut's read point.
 - **Tried:** The master delays DDL and requested moves. It cannot delay the others: they start as procedures that hold the table's lock, which the snapshot needs too. A wait beyond the client's RPC timeout would occupy one more handler with each retry.
 - **Considered and not built:** A closing region could write its own snapshot manifest. That would not cover a crash.
-- **Test:** `ThrottledCopyIT.cutSurvivesASchemaChangeBeforeItsSnapshot`, which is expected to fail. It reopens a region during a cut that delays nothing.
+- **Test:** `ThrottledCopyIT.secondCutSurvivesASplitBeforeItsSnapshot`, which is expected to fail. It splits a region during a cut that delays DDL.

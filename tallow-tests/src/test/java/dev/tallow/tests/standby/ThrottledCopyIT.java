@@ -1,9 +1,11 @@
 package dev.tallow.tests.standby;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
@@ -27,6 +29,8 @@ import java.time.InstantSource;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
@@ -125,26 +129,36 @@ class ThrottledCopyIT {
   @ExpectedToFail(
       value = "a reopened region loses its read point",
       withExceptions = IOException.class)
-  void cutSurvivesASchemaChangeBeforeItsSnapshot() throws Exception {
+  void secondCutSurvivesASplitBeforeItsSnapshot() throws Exception {
+    TableName name = TableName.valueOf("altered:t");
     TableDescriptorBuilder table =
-        TableDescriptorBuilder.newBuilder(TableName.valueOf("altered:t"))
+        TableDescriptorBuilder.newBuilder(name)
             .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY));
     try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
         Admin admin = site.getConnection().getAdmin()) {
       admin.createNamespace(NamespaceDescriptor.create("altered").build());
       admin.createTable(table.build());
-      // The source reads its settings between the cut and each snapshot.
-      Supplier<Settings> alteringSettings =
+      AtomicBoolean firstCut = new AtomicBoolean(true);
+      AtomicInteger secondCutReadCount = new AtomicInteger();
+      // The source reads its settings between the cut and each snapshot, and once before a cut
+      // that delays DDL.
+      Supplier<Settings> reopeningSettings =
           () -> {
             try {
-              admin.modifyTable(table.setValue("revision", UUID.randomUUID().toString()).build());
+              if (firstCut.get()) {
+                admin.modifyTable(table.setValue("revision", UUID.randomUUID().toString()).build());
+              } else if (secondCutReadCount.incrementAndGet() == 2) {
+                byte[] region = admin.getRegions(name).get(0).getRegionName();
+                Futures.getUnchecked(admin.splitRegionAsync(region, KEY));
+              }
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
             return SETTINGS;
           };
-
-      var source = new HBaseCutSource(site, alteringSettings, InstantSource.system());
+      var source = new HBaseCutSource(site, reopeningSettings, InstantSource.system());
+      assertThatIOException().isThrownBy(() -> source.takeCut("altered", 0));
+      firstCut.set(false);
 
       assertThat(source.takeCut("altered", 0).tables()).hasSize(1);
     }
