@@ -129,7 +129,10 @@ public final class CellResolver implements CellCursor {
         raw, new Rules(schema, List.of(), ttlTime, SNAPSHOT_END_TIME, trackers), true);
   }
 
-  /** Returns the cells of {@code raw} that are canonical after {@code change} and not before it. */
+  /**
+   * Returns the cells of {@code raw} that are canonical or outliving after {@code change}, and not
+   * canonical before it.
+   */
   public static CellCursor selectUncovered(
       CellCursor raw, Operation.UncoverCells change, long ttlTime) {
     Function<TableSchema.Family, CellResolver> factory =
@@ -146,7 +149,7 @@ public final class CellResolver implements CellCursor {
         cell -> {
           // Both resolvers must see every cell.
           boolean wasCanonical = before.accept(cell);
-          return after.accept(cell) && !wasCanonical;
+          return (after.accept(cell) || after.isOutliving(cell)) && !wasCanonical;
         });
   }
 
@@ -157,8 +160,7 @@ public final class CellResolver implements CellCursor {
         return cell;
       }
       boolean canonical = accept(cell);
-      boolean kept =
-          canonical || (keepsOutlivingVersions && resolver != null && resolver.isOutliving(cell));
+      boolean kept = canonical || (keepsOutlivingVersions && isOutliving(cell));
       if (maskedCells != null && (kept || isRetained(maskedCells, cell))) {
         maskedCells.trackCell(cell);
         return canonical || rules.endTime() != SNAPSHOT_END_TIME
@@ -172,6 +174,10 @@ public final class CellResolver implements CellCursor {
       }
     }
     return null;
+  }
+
+  private boolean isOutliving(Cell cell) {
+    return resolver != null && resolver.isOutliving(cell);
   }
 
   private boolean isRetained(MaskedCells masked, Cell cell) {
