@@ -20,7 +20,7 @@ public final class OutlivingVersions {
   private final long capacity;
   private long permanentCount;
 
-  /** {@code capacity} bounds the limits of {@link #isOutliving}. */
+  /** For a limit above {@code capacity}, {@link #isOutliving} can give a false positive. */
   public OutlivingVersions(long capacity) {
     this.capacity = capacity;
   }
@@ -50,7 +50,7 @@ public final class OutlivingVersions {
       return false;
     }
     long expiryTime = computeExpiryTime(put);
-    return expiryTimes.element() < expiryTime
+    return (limit > capacity || expiryTimes.element() < expiryTime)
         && permanentCount + expiryTimes.stream().filter(time -> time >= expiryTime).count() < limit;
   }
 

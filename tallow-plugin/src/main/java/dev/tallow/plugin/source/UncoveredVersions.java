@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.OutlivingVersions;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +25,8 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Writes each excess version that a version delete makes visible again, unchanged, with that
- * delete.
+ * Writes each excess version that a version delete makes visible, or one of the {@link
+ * OutlivingVersions}, again, unchanged, with that delete.
  *
  * <p>A flush or compaction whose input lacks the delete still counts the deleted put, and drops
  * that version. The source would then lose a cell that it had shown, and no log would say so.
@@ -110,6 +111,8 @@ final class UncoveredVersions {
     ColumnFamilyDescriptor family = region.getTableDescriptor().getColumnFamily(column.family());
     long oldestTimestamp =
         System.currentTimeMillis() - region.getStore(column.family()).getScanInfo().getTtl();
+    OutlivingVersions beforeDelete = new OutlivingVersions(family.getMaxVersions());
+    OutlivingVersions afterDelete = new OutlivingVersions(family.getMaxVersions());
     int deletedCount = 0;
     long byteCount = 0;
     for (int index = 0; index < column.survivors().size(); index++) {
@@ -120,12 +123,19 @@ final class UncoveredVersions {
               : family.getMaxVersions();
       if (deleted.contains(version.getTimestamp())) {
         deletedCount++;
-      } else if (index >= limit
-          && index - deletedCount < limit
-          && !overwritten.contains(version.getTimestamp())) {
-        rewrite.add(column.copySurvivor(version));
-        byteCount += version.getSerializedSize();
+      } else {
+        // The drop of a version that was already outliving is logged.
+        boolean uncovered =
+            index - deletedCount < limit
+                || (afterDelete.isOutliving(version, limit)
+                    && !beforeDelete.isOutliving(version, limit));
+        if (index >= limit && uncovered && !overwritten.contains(version.getTimestamp())) {
+          rewrite.add(column.copySurvivor(version));
+          byteCount += version.getSerializedSize();
+        }
+        afterDelete.addPut(version);
       }
+      beforeDelete.addPut(version);
     }
     return byteCount;
   }
