@@ -1,6 +1,7 @@
 package dev.tallow.plugin;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -39,8 +40,13 @@ public abstract class ForwardingScanner extends NonReversedNonLazyKeyValueScanne
     this.failureHandler = failureHandler;
   }
 
-  /** Examines or changes the next cells of the output. */
-  protected abstract void processCells(List<Cell> cells, boolean hasMore);
+  /**
+   * Examines or changes the next cells of the output.
+   *
+   * @throws InterruptedIOException to cancel a compaction
+   */
+  protected abstract void processCells(List<Cell> cells, boolean hasMore)
+      throws InterruptedIOException;
 
   @Override
   public final boolean next(List<Cell> cells, ScannerContext context) throws IOException {

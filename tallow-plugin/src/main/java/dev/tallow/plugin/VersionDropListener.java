@@ -1,5 +1,6 @@
 package dev.tallow.plugin;
 
+import java.io.InterruptedIOException;
 import org.apache.hadoop.hbase.Cell;
 
 /** Learns of the {@link OutlivingVersions} that one flush or compaction drops. */
@@ -7,9 +8,19 @@ public interface VersionDropListener {
   /** For a table whose answers no log has to reproduce. */
   VersionDropListener NONE = new VersionDropListener() {};
 
-  /** {@code put} is valid only during the call. */
-  default void addDroppedPut(Cell put) {}
+  /**
+   * Returns false if the output must keep {@code put}, which is valid only during the call.
+   *
+   * @param newerByteCount the size of the column's newer puts in the input
+   */
+  default boolean addDroppedPut(Cell put, long newerByteCount) {
+    return true;
+  }
 
-  /** Follows the last cell, and precedes the commit. */
-  default void endOutput() {}
+  /**
+   * Follows the last cell, and precedes the commit.
+   *
+   * @throws InterruptedIOException to cancel a compaction; never for a flush
+   */
+  default void endOutput() throws InterruptedIOException {}
 }

@@ -1,6 +1,7 @@
 package dev.tallow.plugin;
 
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +11,7 @@ import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.PrivateCellUtil;
+import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.ScanType;
@@ -52,6 +54,7 @@ final class VersionLimitScanner extends ForwardingScanner {
   private long putTimestamp;
   private long columnTombstoneTimestamp;
   private long storedCount;
+  private long storedByteCount;
   private long visibleCount;
 
   VersionLimitScanner(
@@ -83,7 +86,7 @@ final class VersionLimitScanner extends ForwardingScanner {
   }
 
   @Override
-  protected void processCells(List<Cell> cells, boolean hasMore) {
+  protected void processCells(List<Cell> cells, boolean hasMore) throws InterruptedIOException {
     cells.removeIf(cell -> cell.getSequenceId() <= smallestReadPoint && !acceptCell(cell));
     if (!hasMore && dropListener != null) {
       dropListener.endOutput();
@@ -118,6 +121,7 @@ final class VersionLimitScanner extends ForwardingScanner {
     putTimestamp = NONE;
     columnTombstoneTimestamp = NONE;
     storedCount = 0;
+    storedByteCount = 0;
     visibleCount = 0;
     storedTombstones.startColumn();
     outlivingVersions.startColumn();
@@ -173,6 +177,10 @@ final class VersionLimitScanner extends ForwardingScanner {
             || keepsOutlivingVersion(put);
     storedTombstones.addPut(timestamp);
     outlivingVersions.addPut(put);
+    storedByteCount += put.getSerializedSize();
+    if (MobUtils.isMobReferenceCell(put) && MobUtils.hasValidMobRefCellValue(put)) {
+      storedByteCount += MobUtils.getMobValueLength(put);
+    }
     return accepted;
   }
 
@@ -183,10 +191,7 @@ final class VersionLimitScanner extends ForwardingScanner {
         || !outlivingVersions.isOutliving(put, limit + storedTombstones.countMaskedPuts(put))) {
       return false;
     }
-    if (dropListener != null) {
-      dropListener.addDroppedPut(put);
-    }
-    return dropListener == null;
+    return dropListener == null || !dropListener.addDroppedPut(put, storedByteCount);
   }
 
   /** Keeps the visible puts, and the deleted ones that a time-range scan can return. */

@@ -5,11 +5,15 @@ import dev.tallow.plugin.VersionDropListener;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
@@ -27,6 +31,9 @@ import org.jspecify.annotations.Nullable;
  * Logs a {@link ColumnReset} for each column of one region from which a flush or compaction has
  * dropped {@link OutlivingVersions}. The resets state what the store has afterwards, so they are
  * right whether or not it committed. An intent covers the time until they are logged.
+ *
+ * <p>A close waits for the resets, so their number is bounded. A version beyond the bound stays in
+ * the store, as it does in the log, until a later compaction drops it.
  */
 final class DroppedVersions {
   private static final long POLL_INTERVAL_MS = 20;
@@ -39,11 +46,24 @@ final class DroppedVersions {
 
   private static final long MAX_MARKER_BYTES = 1 << 20;
 
+  /** Bounds the estimated size of the region's unlogged resets. */
+  private static final int MAX_PENDING_BYTES = 64 << 20;
+
+  static final int MAX_PENDING_COLUMN_COUNT = 16_384;
+
   private final HRegion region;
   private final Supplier<ServerRecorder> recorder;
   private final BatchLock batchLock;
   private final StoreFileChanges fileChanges;
+  private final Semaphore availableBytes = new Semaphore(MAX_PENDING_BYTES);
+
+  /** Counts the ended outputs and the logged markers. */
+  private final AtomicLong progressCount = new AtomicLong();
+
+  /** What a close waits for: a flush from its first drop, a compaction from its output's end. */
   private final Set<Columns> unlogged = ConcurrentHashMap.newKeySet();
+
+  private final Object closeLock = new Object();
   private volatile boolean closing;
 
   DroppedVersions(
@@ -64,13 +84,26 @@ final class DroppedVersions {
         : new Columns(store, request);
   }
 
-  /** Delays the close, while the region still serves, until the resets are logged. */
+  /** Delays the close, while the region still serves, until the resets are logged or stall. */
   void beginClose() throws InterruptedException {
-    closing = true;
-    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(RegionHooks.LOCK_TIMEOUT_SECONDS);
-    while (!unlogged.isEmpty() && System.nanoTime() - deadline < 0) {
-      Thread.sleep(POLL_INTERVAL_MS);
+    synchronized (closeLock) {
+      closing = true;
     }
+    long previousCount;
+    do {
+      previousCount = progressCount.get();
+      long deadline =
+          System.nanoTime() + TimeUnit.SECONDS.toNanos(RegionHooks.LOCK_TIMEOUT_SECONDS);
+      while (!unlogged.isEmpty() && System.nanoTime() - deadline < 0) {
+        Thread.sleep(POLL_INTERVAL_MS);
+      }
+    } while (!unlogged.isEmpty() && (isWritingOutput() || progressCount.get() > previousCount));
+  }
+
+  /** HBase's close also waits for a running flush without a timeout. */
+  private boolean isWritingOutput() {
+    return unlogged.stream().anyMatch(columns -> !columns.ended)
+        && recorder.get().isWritable(region);
   }
 
   /** The columns of one flush or compaction. A thread of their own waits for its end. */
@@ -80,6 +113,7 @@ final class DroppedVersions {
     private final String intentId = UUID.randomUUID().toString();
     private final FileBackedOutputStream keys = new FileBackedOutputStream(MAX_BUFFER_BYTES);
     private @Nullable Cell lastColumn;
+    private final AtomicInteger reservedBytes = new AtomicInteger();
     private long columnCount;
     private volatile boolean ended;
 
@@ -89,12 +123,25 @@ final class DroppedVersions {
     }
 
     @Override
-    public void addDroppedPut(Cell put) {
+    public boolean addDroppedPut(Cell put, long newerByteCount) {
+      if (lastColumn != null && CellUtil.matchingRowColumn(lastColumn, put)) {
+        return true;
+      }
+      int byteCount =
+          (int)
+              Math.min(
+                  MAX_PENDING_BYTES,
+                  Math.max(newerByteCount, MAX_PENDING_BYTES / MAX_PENDING_COLUMN_COUNT));
+      if (closing || !availableBytes.tryAcquire(byteCount)) {
+        return false;
+      }
+      if (lastColumn == null && request == null && !registerBeforeClose()) {
+        availableBytes.release(byteCount);
+        return false;
+      }
+      reservedBytes.addAndGet(byteCount);
       if (lastColumn == null) {
-        unlogged.add(this);
         Threads.setDaemonThreadRunning(new Thread(this::logAfterCommit), "tallow-column-resets");
-      } else if (CellUtil.matchingRowColumn(lastColumn, put)) {
-        return;
       }
       KeyValue column = (KeyValue) StoredRow.createFirstKey(put, CellUtil.cloneQualifier(put));
       lastColumn = column;
@@ -104,13 +151,30 @@ final class DroppedVersions {
         throw new UncheckedIOException(e);
       }
       columnCount++;
+      return true;
+    }
+
+    /** Makes a close wait for these columns. Returns false if the close has begun. */
+    private boolean registerBeforeClose() {
+      synchronized (closeLock) {
+        if (!closing) {
+          unlogged.add(this);
+        }
+        return !closing;
+      }
     }
 
     @Override
-    public void endOutput() {
+    public void endOutput() throws InterruptedIOException {
       if (columnCount > 0 && !ended) {
+        if (request != null && !registerBeforeClose()) {
+          throw new InterruptedIOException(
+              "region %s is closing and cannot log the versions that this compaction drops"
+                  .formatted(region.getRegionInfo().getEncodedName()));
+        }
         fileChanges.completeRecovery();
         recorder.get().beginVersionDrop(region.getRegionInfo(), intentId);
+        progressCount.incrementAndGet();
         ended = true;
       }
     }
@@ -127,6 +191,7 @@ final class DroppedVersions {
                 recorder.get().endVersionDrop(region.getRegionInfo(), intentId);
               }
             } finally {
+              availableBytes.release(reservedBytes.get());
               unlogged.remove(this);
               keys.reset();
             }
@@ -167,19 +232,29 @@ final class DroppedVersions {
       }
     }
 
+    private static Cell readColumnKey(DataInputStream input) throws IOException {
+      return new KeyValue.KeyOnlyKeyValue(input.readNBytes(input.readInt()));
+    }
+
     private void appendMarker(DataInputStream input) throws Exception {
       fileChanges.waitForPurges();
       ColumnReset.Attribute resets = new ColumnReset.Attribute();
       long deadline = System.nanoTime() + MAX_MARKER_NANOS;
-      do {
-        Cell column = new KeyValue.KeyOnlyKeyValue(input.readNBytes(input.readInt()));
+      Cell column = readColumnKey(input);
+      while (column != null) {
         try (StoredRow row = new StoredRow(store, column)) {
-          resets.add(ColumnReset.readColumn(store, row, column, 1));
+          do {
+            resets.add(ColumnReset.readColumn(store, row, column, 1));
+            boolean continues =
+                --columnCount > 0
+                    && resets.getByteCount() < MAX_MARKER_BYTES
+                    && System.nanoTime() - deadline < 0;
+            column = continues ? readColumnKey(input) : null;
+          } while (column != null && row.containsColumn(column));
         }
-      } while (--columnCount > 0
-          && resets.getByteCount() < MAX_MARKER_BYTES
-          && System.nanoTime() - deadline < 0);
+      }
       WalMarkers.appendResets(region, resets);
+      progressCount.incrementAndGet();
     }
   }
 }

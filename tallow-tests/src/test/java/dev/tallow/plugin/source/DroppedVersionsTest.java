@@ -9,11 +9,14 @@ import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.snapshot.LocalSnapshots;
 import dev.tallow.hbase.wal.LoggedCells;
+import dev.tallow.plugin.ForwardingScanner;
 import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
 import dev.tallow.tests.plugin.LocalFiles;
@@ -31,7 +34,17 @@ import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.coprocessor.ObserverContext;
+import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
+import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.InternalScanner;
+import org.apache.hadoop.hbase.regionserver.ScanOptions;
+import org.apache.hadoop.hbase.regionserver.ScanType;
+import org.apache.hadoop.hbase.regionserver.Store;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.junit.jupiter.api.AfterEach;
@@ -39,6 +52,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real region with the source's hooks must equal its log and its fulls after cells expire. */
 class DroppedVersionsTest {
@@ -52,6 +66,7 @@ class DroppedVersionsTest {
 
   @TempDir private Path directory;
   private HRegion region;
+  private RegionHooks plugin;
   private ControlDirectory control;
 
   @AfterEach
@@ -76,6 +91,20 @@ class DroppedVersionsTest {
     waitForResets();
 
     assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "HBase drops an overwritten put before any hook sees it",
+      withExceptions = AssertionError.class)
+  void logOmitsAPutThatAnExpiringOneWithItsTimestampOverwrote() throws IOException {
+    openRegion(1);
+    writePut(KEY, 1, NO_TTL);
+    writePut(KEY, 1, DAY_MILLIS);
+    region.flush(true);
+    waitForResets();
+
+    assertRestoreAfterDays(2, log.listCells());
   }
 
   @Test
@@ -124,6 +153,105 @@ class DroppedVersionsTest {
     assertThat(log.listCells()).extracting(Cell::type).contains(CellType.COLUMN_RESET);
     assertThat(listPendingLosses()).isEmpty();
     assertThat(control.listLosses("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8 << 20})
+  void versionsBeyondThePendingLimitStayUntilALaterCompaction(int valueLength) throws IOException {
+    openRegion(1);
+    int droppedCount = valueLength == 1 ? DroppedVersions.MAX_PENDING_COLUMN_COUNT : 7;
+    Put put = new Put(KEY).setDurability(Durability.SYNC_WAL);
+    for (int index = 0; index < droppedCount + 2; index++) {
+      put.addColumn(KEY, Bytes.toBytes(index), now + 1, KEY);
+    }
+    region.put(put);
+    put = new Put(KEY).setDurability(Durability.SYNC_WAL).setTTL(DAY_MILLIS);
+    for (int index = 0; index < droppedCount + 2; index++) {
+      put.addColumn(KEY, Bytes.toBytes(index), now + 2, new byte[valueLength]);
+    }
+    region.put(put);
+    region.flush(true);
+    waitForResets();
+
+    assertThat(assertRestoreAfterDays(2, log.listCells())).hasSize(2);
+
+    // The first resets release their share of the limit just after their record ends.
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .untilAsserted(
+            () -> {
+              EnvironmentEdgeManager.reset();
+              region.compact(true);
+              waitForResets();
+              assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
+            });
+  }
+
+  @Test
+  void closeCancelsARunningCompactionThatDropsSuchVersions() throws IOException {
+    openRegion(1);
+    for (long ttlMillis : new long[] {NO_TTL, DAY_MILLIS}) {
+      for (int row = 0; row < 3; row++) {
+        writePut(Bytes.toBytes(row), ttlMillis == NO_TTL ? 1 : 2, ttlMillis);
+      }
+      region.flush(true);
+    }
+    LocalRegions.loadObserver(region, new CloseDuringCompaction());
+    region.compact(true);
+    waitForResets();
+
+    assertThat(region.getStore(KEY).getStorefilesCount()).isEqualTo(2);
+    assertThat(assertRestoreAfterDays(2, log.listCells())).hasSize(3);
+  }
+
+  @Test
+  void versionThatADeleteMakesOutlivingSurvivesACompactionWithoutThatDelete() throws IOException {
+    openRegion(1);
+    for (int version = 1; version <= 3; version++) {
+      writePut(KEY, version, version == 2 ? DAY_MILLIS : NO_TTL);
+      region.flush(true);
+    }
+    region.delete(new Delete(KEY).addColumn(KEY, KEY, now + 3));
+    region.compact(true);
+    waitForResets();
+
+    assertThat(assertRestoreAfterDays(2, log.listCells())).hasSize(1);
+  }
+
+  @Test
+  void dropIsLoggedBelowAPutThatAnEarlierFileMasks() throws IOException {
+    openRegion(1);
+    region.delete(new Delete(KEY).addColumn(KEY, KEY, now + 3));
+    region.flush(true);
+    for (int version = 1; version <= 3; version++) {
+      writePut(KEY, version, version == 2 ? DAY_MILLIS : 3 * DAY_MILLIS);
+    }
+    region.flush(true);
+    waitForResets();
+
+    assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
+  }
+
+  @Test
+  void raisedLimitLogsTheVersionsThatBecomeOutliving() throws IOException {
+    openRegion(2);
+    for (int version = 1; version <= 3; version++) {
+      writePut(KEY, version, version == 3 ? DAY_MILLIS : NO_TTL);
+    }
+    TableSchema before =
+        SchemaConverter.fromHBase(
+            TableDescriptorBuilder.newBuilder(region.getTableDescriptor())
+                .modifyColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY))
+                .build());
+    var change =
+        new Operation.UncoverCells(
+            "t", KeyRange.ALL, before.families().get(0), getSchema().families().get(0));
+    List<Cell> uncovered =
+        Rows.readCells(
+            CellResolver.selectUncovered(CellCursor.of(sortCells(log.listCells())), change, now),
+            Long.MAX_VALUE);
+
+    assertThat(assertRestoreAfterDays(2, uncovered)).hasSize(2);
   }
 
   @Test
@@ -201,7 +329,7 @@ class DroppedVersionsTest {
     Configuration configuration = LocalRegions.createConfiguration(directory);
     configuration.set(PluginSettings.SPOOL_KEY, directory.resolve("spool").toUri().toString());
     control = ControlDirectory.open(configuration);
-    RegionHooks plugin = new RegionHooks(region, ClosedWalTest.createServices(configuration));
+    plugin = new RegionHooks(region, ClosedWalTest.createServices(configuration));
     plugin.postOpen(null);
     LocalRegions.loadObserver(region, plugin);
     region.getWAL().registerWALActionsListener(log);
@@ -251,5 +379,37 @@ class DroppedVersionsTest {
 
   private static List<Cell> sortCells(List<Cell> cells) {
     return cells.stream().sorted(Cell.ORDER).toList();
+  }
+
+  /** Begins the region's close after a compaction's first row. */
+  private final class CloseDuringCompaction implements RegionObserver {
+    @Override
+    public void preCompactScannerOpen(
+        ObserverContext<RegionCoprocessorEnvironment> context,
+        Store store,
+        ScanType type,
+        ScanOptions options,
+        CompactionLifeCycleTracker tracker,
+        CompactionRequest request)
+        throws IOException {
+      plugin.preCompactScannerOpen(context, store, type, options, tracker, request);
+    }
+
+    @Override
+    public InternalScanner preCompact(
+        ObserverContext<RegionCoprocessorEnvironment> context,
+        Store store,
+        InternalScanner scanner,
+        ScanType type,
+        CompactionLifeCycleTracker tracker,
+        CompactionRequest request) {
+      return new ForwardingScanner(
+          plugin.preCompact(context, store, scanner, type, tracker, request)) {
+        @Override
+        protected void processCells(List<org.apache.hadoop.hbase.Cell> cells, boolean hasMore) {
+          plugin.preClose(context, /* abort= */ false);
+        }
+      };
+    }
   }
 }
