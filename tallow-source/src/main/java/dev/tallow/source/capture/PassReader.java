@@ -163,16 +163,16 @@ final class PassReader {
       try (LargeEntryBudget.Lease lease = batches.openLease()) {
         appendEntries(stream, read, limit, lastTime, lease);
         read.compress();
-        lease.retainBytes(read.getStoredBytes());
+        // A slow read is repeated only to separate an entry that no shard can hold from the others.
+        boolean slow = slowReads.hasRead(stream);
+        if (limit == 1
+            || read.getStoredBytes()
+                <= (slow ? budget.getPinnedBytes() : budget.batchBytes() * 3 / 2)) {
+          lease.retainBytes(read.getStoredBytes());
+          return read;
+        }
+        limit = slow ? 1 : Math.max(1, limit / 8);
       }
-      // A slow read is repeated only to separate an entry that no shard can hold from the others.
-      boolean slow = slowReads.hasRead(stream);
-      if (limit == 1
-          || read.getStoredBytes()
-              <= (slow ? budget.getPinnedBytes() : budget.batchBytes() * 3 / 2)) {
-        return read;
-      }
-      limit = slow ? 1 : Math.max(1, limit / 8);
     }
   }
 
