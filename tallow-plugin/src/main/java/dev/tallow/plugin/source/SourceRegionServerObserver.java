@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import com.google.protobuf.Service;
 import dev.tallow.plugin.PluginLinkage;
+import dev.tallow.plugin.SplitOutputWriter;
 import dev.tallow.plugin.WalSplitMode;
 import java.io.IOException;
 import java.util.Objects;
@@ -41,6 +42,7 @@ public final class SourceRegionServerObserver
             recordStart(server, new ProcessMarkers(server.getConfiguration()));
           }
           if (PluginLinkage.findSourceFault().isEmpty()) {
+            SplitOutputWriter.installWriter(server.getConfiguration());
             recoveredWals =
                 new RecoveredWals(
                     server.getConfiguration(), new ClusterFlags(server.getConfiguration()));

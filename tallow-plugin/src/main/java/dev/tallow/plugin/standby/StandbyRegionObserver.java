@@ -10,6 +10,7 @@ import dev.tallow.plugin.LoadedFamilies;
 import dev.tallow.plugin.LoadingTable;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.RegionProbeService;
+import dev.tallow.plugin.SplitOutputWriter;
 import dev.tallow.plugin.VersionDropListener;
 import dev.tallow.plugin.VersionLimitObserver;
 import dev.tallow.plugin.WalSplitMode;
@@ -84,6 +85,7 @@ public final class StandbyRegionObserver extends VersionLimitObserver implements
         && ((RegionCoprocessorEnvironment) environment).getOnlineRegions()
             instanceof Server server) {
       WalSplitMode.disableSplitToHFiles(server.getConfiguration());
+      SplitOutputWriter.installWriter(server.getConfiguration());
     }
     region = ((RegionCoprocessorEnvironment) environment).getRegion();
     if (PluginLinkage.findFault(getClass()).isEmpty() && region instanceof HRegion started) {

@@ -1,12 +1,14 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.PluginLinkage;
+import dev.tallow.plugin.SplitOutputWriter;
 import dev.tallow.plugin.WalSplitMode;
 import org.apache.hadoop.hbase.CoprocessorEnvironment;
 import org.apache.hadoop.hbase.Server;
 import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessorEnvironment;
 
-/** Applies {@link WalSplitMode} before a RegionServer can split a WAL, which needs no region. */
+/** Configures WAL splits before a RegionServer can start one, which needs no region. */
 public final class StandbyRegionServerObserver implements RegionServerCoprocessor {
   @Override
   @SuppressWarnings("rawtypes")
@@ -14,6 +16,9 @@ public final class StandbyRegionServerObserver implements RegionServerCoprocesso
     if (((RegionServerCoprocessorEnvironment) environment).getOnlineRegions()
         instanceof Server server) {
       WalSplitMode.disableSplitToHFiles(server.getConfiguration());
+      if (PluginLinkage.findFault(getClass()).isEmpty()) {
+        SplitOutputWriter.installWriter(server.getConfiguration());
+      }
     }
   }
 }

@@ -46,7 +46,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A change of the source that neither a WAL nor the journal records must be a loss. */
 class UnloggedChangeIT {
@@ -268,7 +267,6 @@ class UnloggedChangeIT {
   }
 
   @Test
-  @ExpectedToFail(value = "HBase abandons the WAL split", withExceptions = AssertionError.class)
   void dropDuringAWalSplitKeepsOtherRowsOfTheSource() throws Exception {
     AbandonedSplitCase.assertSurvivorKeepsItsRows(FIXTURE, Site.SOURCE);
 
@@ -279,7 +277,6 @@ class UnloggedChangeIT {
   }
 
   @Test
-  @ExpectedToFail(value = "HBase abandons the WAL split", withExceptions = AssertionError.class)
   void dropDuringAWalSplitKeepsOtherRowsOfTheRemoteSite() throws Exception {
     AbandonedSplitCase.assertSurvivorKeepsItsRows(FIXTURE, Site.REMOTE);
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
+import dev.tallow.plugin.SplitOutputWriter;
 import dev.tallow.plugin.source.SourceRegionServerObserver;
 import dev.tallow.plugin.standby.StandbyPluginSettings;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
@@ -20,6 +21,7 @@ import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.RegionServerCoprocessorHost;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
+import org.apache.hadoop.hbase.wal.FSHLogProvider;
 import org.apache.hadoop.hbase.wal.WALFactory;
 import org.apache.hadoop.hbase.wal.WALSplitter;
 import org.junit.jupiter.api.BeforeEach;
@@ -63,6 +65,23 @@ class WalSplitModeTest {
     new RegionServerCoprocessorHost(createServer(), configuration);
 
     assertThat(countCellsAfterRecovery()).isOne();
+  }
+
+  @Test
+  void standbyServerWithARegionUsesTheSplitOutputWriter() {
+    new StandbyRegionObserver().start(createEnvironment());
+
+    assertThat(configuration.get(FSHLogProvider.WRITER_IMPL))
+        .isEqualTo(SplitOutputWriter.class.getName());
+  }
+
+  @Test
+  void siteKeepsItsOwnWalWriter() {
+    configuration.set(FSHLogProvider.WRITER_IMPL, "example.Writer");
+
+    new SourceRegionServerObserver().start(createEnvironment());
+
+    assertThat(configuration.get(FSHLogProvider.WRITER_IMPL)).isEqualTo("example.Writer");
   }
 
   private RegionServerServices createServer() {
