@@ -28,9 +28,13 @@ public final class OverflowPromotions {
 
   private static final String DIRECTORY = "promotions";
 
-  /** File systems and object stores have no common exception type for this. */
+  /**
+   * File systems and object stores have no common exception type for this. HDFS reports full disks
+   * as a block that none of its running DataNodes can take.
+   */
   private static final Pattern LACK_OF_SPACE =
-      Pattern.compile("(?i)quota|no space left|storage ?full|status code: 507");
+      Pattern.compile(
+          "(?i)quota|no space left|storage ?full|status code: 507|could only be written to .* There are [1-9]");
 
   private final Repository repository;
   private final @Nullable Storage overflow;
