@@ -88,11 +88,12 @@ public final class CopyReconciler {
     }
     boolean expected = isExpected(step, fence);
     if (step.phase() == Phase.PROMOTED) {
-      String error =
-          expected
-              ? null
-              : "the promoted copy is read-only, as after a return to an older copy of the repository";
+      boolean rolledBack = !expected && precedesPromotion(step, fence);
+      String error = expected ? null : describeReadOnlyCopy(rolledBack);
       if (!Objects.equals(error, step.error())) {
+        if (rolledBack) {
+          records.recordLoss(branch, step);
+        }
         branches.recordError(branch, step, error);
       }
     } else if (!expected && fence.promoted()) {
@@ -105,6 +106,18 @@ public final class CopyReconciler {
               .formatted(step.getCopy().epoch(), fence.epoch(), branch.name()));
     }
     return expected || step.phase() == Phase.REQUESTED;
+  }
+
+  /** A freeze that the repository has lost has a greater epoch than any that the repository has. */
+  private boolean precedesPromotion(Failover step, CopyFence fence) throws IOException {
+    long promotionEpoch = repository.open(step.origin()).getState().standby().epoch();
+    return fence.epoch() <= Math.max(promotionEpoch, step.getCopy().epoch());
+  }
+
+  private static String describeReadOnlyCopy(boolean rolledBack) {
+    return rolledBack
+        ? "the promoted copy is read-only and lacks its later writes, as after a rollback of the remote HBase; 'tallow standby promote' and a failback continue from these older rows, and the backups keep the writes"
+        : "the promoted copy is read-only, as after a return to an older copy of the repository";
   }
 
   /** The source's id must be able to take over the frozen copy, also of a later namespace. */

@@ -174,12 +174,29 @@ class CopyReconcilerTest {
     reconcileCopy();
     assertThat(reconciler.findFenceForFull(branch)).isEmpty();
     assertThat(getStep().error()).contains("read-only");
+    assertThat(getState().events())
+        .extracting(Event::type)
+        .doesNotContain(Event.Type.STANDBY_DATA_LOSS);
 
     branches.revertFailback(branch);
     reconcileCopy();
 
     assertThat(namespace.fence.promoted()).isTrue();
     assertThat(getStep().error()).isNull();
+  }
+
+  @Test
+  void rollbackOfTheRemoteHBaseToTheStandbyIsOneLossAndKeepsTheFulls() throws IOException {
+    completeFull();
+    namespace.freezeCopy(TENANT, fixture.catalog.refresh().standby().epoch(), branch);
+
+    assertThat(List.of(reconcileCopy(), reconcileCopy(), reconcileCopy())).containsOnly(false);
+
+    assertThat(getState().events())
+        .extracting(Event::type)
+        .containsOnlyOnce(Event.Type.STANDBY_DATA_LOSS);
+    assertThat(getStep().error()).contains("rollback of the remote HBase");
+    assertThat(getStep().getCopy().lossCut()).isPositive().isEqualTo(getState().logEnd());
   }
 
   @Test
