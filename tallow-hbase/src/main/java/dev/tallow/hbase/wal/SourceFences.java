@@ -39,8 +39,13 @@ public final class SourceFences {
       return;
     }
     // A repository that lost a promotion has recorded it again under a later id.
-    for (TenantId fence : listFences()) {
-      if (fence.name().equals(branch.name()) && fence.incarnation() < branch.incarnation()) {
+    // A copy of it may have brought back the earlier id. No new promotion precedes its failback.
+    List<TenantId> fences = listFences();
+    boolean endsPromotion = step.phase() == Failover.Phase.PROTECTED && fences.contains(branch);
+    for (TenantId fence : fences) {
+      if (fence.name().equals(branch.name())
+          && (fence.incarnation() < branch.incarnation()
+              || (endsPromotion && !fence.equals(branch)))) {
         finishFailback(fence, step);
       }
     }

@@ -59,6 +59,20 @@ class SourceFencesTest {
   }
 
   @Test
+  void failbackRemovesALaterRecordOfItsPromotionOnlyOnce() throws IOException {
+    applyPhase(BRANCH, Phase.PROMOTED);
+    applyPhase(LATER_BRANCH, Phase.PROMOTED);
+
+    applyPhase(BRANCH, Phase.PROTECTED);
+    assertThat(fences.listFences()).isEmpty();
+
+    TenantId nextPromotion = new TenantId(BRANCH.name(), LATER_BRANCH.incarnation() + 1);
+    applyPhase(nextPromotion, Phase.PROMOTED);
+    applyPhase(BRANCH, Phase.PROTECTED);
+    assertThat(fences.listFences()).containsExactly(nextPromotion);
+  }
+
+  @Test
   void rebuiltSourceLacksTheReplacement() throws IOException {
     assertThatThrownBy(() -> fences.requireReplacement(BRANCH)).hasMessageContaining("no record");
 
