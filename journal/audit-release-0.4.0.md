@@ -41,7 +41,7 @@ Neither have drops after rollbacks, pins, drills, holds in a full shard, suspend
 
 ## Second tests
 
-Three more testers (models) ran these on a75b2f55, which has all of those fixes, at a load of 120 to 335. Their eleven finds are in [Bugs](bugs.md).
+Three more testers (models) ran these on a75b2f55, which has all of those fixes, at a load of 120 to 335. Their ten finds are in [Bugs](bugs.md).
 
 | run | requests and faults | checked | result |
 | --- | --- | --- | --- |
@@ -54,6 +54,12 @@ Three more testers (models) ran these on a75b2f55, which has all of those fixes,
 
 P1 to P4 held except for the finds, and every tenant caught up. Not checked: clocks, damaged WALs, NameNode failover, link rates, the standby's and the pinned caps, keys, tenants' tokens, faults in `protected`, and every fault in every phase.
 
+Three further testers (models) tried the fixes up to 369ed0e7, mostly once each. Their ten finds are in [Bugs](bugs.md); three were regressions.
+A history check with 10 kills of NameNodes and masters had no wrong row in about 90 restores and 708 standby scans, nor had a fuzzer without TTLs in 13,200 rows.
+They only read the delay of DDL, the archiving of split parents, blocked standby DDL and the scrub's hour. The fixes after 369ed0e7 have had no independent test.
+
+On ae0d06b7, the upgrade from ec867721 under load passed. On 369ed0e7, 26 of the scripts of earlier finds were run once, and passed.
+
 ## Leads, each seen once or only read
 
 - After an 11 s pause of the only server, `standby failback --timeout 80s` exited with 1 after 10 s, and changed nothing. This is [fixed](bug-failback-ignores-timeout.md).
@@ -64,3 +70,7 @@ P1 to P4 held except for the finds, and every tenant caught up. Not checked: clo
 - After an older spool, a tenant got a `cap_breach` at 13% of the cap.
 - A bulk-loaded empty row key makes a revert retry until its timeout. Reverting the drop of a table with FIFO compaction adds `hbase.table.sanity.checks=false`. Two jobs of one revert count conflicts that no client caused.
 - After a kill of the remote HBase, one standby's reload stalled for three minutes.
+- Six rows of a fuzzer with cell TTLs were wrong after a re-baseline and a compaction, on 5da61ae9. They look like a bug with deleted versions that has been fixed since, but were not isolated.
+- Read only: a scrub may count two short outages of one object as an hour. An outage of the remote NameNode stops expiry on S3. A queued revert does not renew its pin. On a full spool, a split makes the master's later region openings gaps. A failed `postDeleteNamespace` leaves the drop unlogged until the next master starts.
+- Read only: each record of a namespace's settings has all its grants, so a burst of grants may reach the limit on unsealed definitions. Two delayed alters of one promoted table may conflict. `SplitParentFiles` ignores snapshots of clones.
+- `tenant remove` on a paused, recreated namespace sends its predecessor's drop, which deletes that standby.

@@ -5,17 +5,23 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 ## Open
 
 - [With every agent down, a breach's webhook waits for an agent](bug-breach-alert-waits-for-agent.md)
+- [Cuts are exact only within the clocks' error](bug-clock-error-shifts-cuts.md)
 - [After a cell's own TTL, copies can differ in an overwritten version](bug-expiry-uncovers-unlogged-version.md)
+- [A frozen copy whose tenant the repository lacks is not reported](bug-frozen-copy-without-tenant-is-unlisted.md)
 - [A full repository keeps a failback in `freezing` or `replaced` from being abandoned](bug-full-repository-blocks-failback-abandon.md)
+- [A gap after an older spool can be reported as a loss of the repository](bug-older-spool-reported-as-repository-loss.md)
 - [Frequent splits or crashes keep a promoted tenant without a backup](bug-reopened-region-loses-promoted-cut.md)
 - [A rollback during trimming can leave a commit log corrupt](bug-rollback-corrupts-commit-log.md)
 - [After a rollback of the source's HDFS, a newer tenant stays stalled](bug-source-rollback-stalls-newer-tenant.md)
 - [Agents that reach different servers exceed `link.bandwidth`](bug-two-arbiters-exceed-bandwidth.md)
 - [The master's journal counts against no cap](bug-unread-journal-exceeds-cap.md)
 - [A cell that HBase cannot read keeps its tenant's fulls from completing](bug-unreadable-cell-blocks-fulls.md)
+- [A WAL entry must fit an agent's heap](bug-wal-entry-must-fit-heap.md)
 
 ## Fixed
 
+- [Deleting a region during a WAL split lost other tenants' edits at the source](bug-abandoned-wal-split-loses-source-edits.md)
+- [Deleting a region during a WAL split lost other tenants' edits at the remote site](bug-abandoned-wal-split-loses-standby-edits.md)
 - [An agent clock that was briefly ahead shifted all later commit times](bug-agent-clock-step-persists.md)
 - [An agent without a link kept its tenants](bug-agent-without-link-keeps-tenants.md)
 - [An alter during a compaction made the chain lose an unmasked put](bug-alter-during-compaction-loses-put.md)
@@ -33,6 +39,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Rows that were loaded under another family name were missing from every backup](bug-bulk-load-other-family.md)
 - [A bulk-loaded cell without a valid type was deleted only in the copies](bug-bulk-load-untyped-cells.md)
 - [The fault campaign accepted a late recovery](bug-campaign-accepts-late-recovery.md)
+- [After a cancelled revert of a drop, another revert reset the table's quota](bug-cancelled-revert-mark-resets-later-quota.md)
 - [One expired cell TTL withdrew a chain](bug-cell-ttl-suspects-chain.md)
 - [A smaller `full.chunk-size` on the servers withdrew every chain](bug-chunk-size-false-mismatch.md)
 - [An erased tenant's standby namespace came back](bug-claim-recreates-erased-namespace.md)
@@ -91,6 +98,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A flush during a compaction dropped a put that copies then unmasked](bug-flush-drops-masked-version.md)
 - [A master that froze while it took over gave every tenant a false gap](bug-frozen-master-gaps-all.md)
 - [A full completed twice under one id](bug-full-completes-twice.md)
+- [A repository on full HDFS disks was not recognized as full](bug-full-hdfs-disks-not-recognized.md)
 - [A full just before a compaction's commit kept its purged tombstones](bug-full-keeps-purged-tombstones.md)
 - [A full of a split region chose another value among equal loaded keys](bug-full-misorders-split-loads.md)
 - [A full restored a loaded put that a compaction had dropped](bug-full-replays-purged-load.md)
@@ -118,6 +126,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Tombstones that the source had dropped withdrew a chain](bug-kept-deletes-false-mismatch.md)
 - [A dry run with `--keep-copy` predicted a sync point beyond an unproven net segment](bug-kept-sync-point-ignores-net-segment.md)
 - [A key rotation during a read failed an intact full](bug-key-rotation-fails-intact-backup.md)
+- [One batch put of 40 MB stopped the capture of its RegionServer](bug-large-batch-put-stalls-capture.md)
 - [Large batches of small cells exhausted the agent's heap](bug-large-batches-exhaust-agent-heap.md)
 - [A cell with over 32,767 bytes of tags gave other tenants a gap](bug-large-cell-acl-gives-other-tenants-a-gap.md)
 - [Four large promoted tenants blocked every other promoted tenant's backups](bug-large-promoted-fulls-block-others.md)
@@ -133,6 +142,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A namespace of more than 241 bytes got no backup](bug-long-namespace-has-no-backup.md)
 - [A restore to a long namespace made the remote master loop and fill HDFS](bug-long-namespace-loops-remote-master.md)
 - [A row key of 32,767 bytes stalled the standby](bug-long-row-key-stalls-standby.md)
+- [A tenant name of over 241 bytes stopped that tenant's collection](bug-long-tenant-name-stops-collection.md)
 - [Backfill that an older repository lacked was reported as a loss of capture](bug-lost-backfill-blames-capture.md)
 - [A lost backfill was reported as a shorter gap than it caused](bug-lost-backfill-gap-too-short.md)
 - [Lost backfill set no metric](bug-lost-backfill-sets-no-metric.md)
@@ -147,6 +157,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [Empty fulls of a lost promoted copy expired its real ones](bug-lost-site-expires-promoted-backups.md)
 - [A held tenant kept its sync point without a standby](bug-lost-site-keeps-held-sync-point.md)
 - [A tenant that created hundreds of tables under authorization stalled every tenant](bug-many-tables-with-grants-stall-all.md)
+- [A deleted version hid the drop of a version that a cell's TTL uncovers](bug-masked-version-hides-ttl-drop.md)
 - [A master that died while it took over gave every tenant a false gap](bug-master-dies-before-plugin-gaps-all.md)
 - [A master failover released WALs that were held within the cap](bug-master-failover-releases-held-wals.md)
 - [A master's start during an outage made a promotion reload the standby](bug-master-start-reloads-promoted-standby.md)
@@ -158,6 +169,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [MOB store files that were loaded into a plain family made the copies differ](bug-mob-files-loaded-without-mob.md)
 - [Moving a family out of MOB replaced the standby's values with file names](bug-mob-migration-corrupts-standby.md)
 - [`modifyNamespace` removed a promoted copy's fence](bug-modify-promoted-namespace.md)
+- [A region move after a flush with cell TTLs took 60 s and gave the table a gap](bug-move-after-ttl-flush-gives-gap.md)
 - [A restore by name did not find an earlier promotion's backup](bug-name-misses-earlier-promotions-backup.md)
 - [A closed NameNode connection failed an intact full](bug-namenode-disconnect-fails-intact-backup.md)
 - [A NameNode outage during an alter lost it without a gap](bug-namenode-outage-loses-ddl.md)
@@ -209,6 +221,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A cut before a namespace drop restored without its quotas](bug-quotas-lost-before-drop.md)
 - [Raising a limit of a disabled table withdrew a chain](bug-raise-on-disabled-table-suspects-backups.md)
 - [Fulls stayed stalled after `full.read-rate` was raised](bug-raised-read-rate-has-no-effect.md)
+- [After VERSIONS was raised, copies lacked a version that a cell's TTL uncovers](bug-raised-versions-lose-outliving-version.md)
 - [A server that could read but not write the repository kept its tenants](bug-read-only-server-keeps-tenants.md)
 - [Setting `READONLY` during a full stopped the full and locked the table](bug-readonly-during-full-locks-table.md)
 - [A re-baseline read unchanged store files](bug-rebaseline-reads-sparse-objects.md)
@@ -222,6 +235,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A rejected alert blocked all later ones](bug-rejected-alert-blocks-later-alerts.md)
 - [A release let an empty namespace of a rebuilt source replace the only standby](bug-release-lets-empty-namespace-replace-standby.md)
 - [A loss of capture that only the remote site recorded sent no alert](bug-remote-capture-loss-sends-no-alert.md)
+- [A rollback of the remote HBase under a promoted copy was not reported as a loss](bug-remote-rollback-hides-promoted-loss.md)
 - [A removal after a drop hid the next namespace of that name](bug-remove-after-drop-hides-successor.md)
 - [Removing a `keep-*` key deleted the kept fulls](bug-removed-keep-key-expires.md)
 - [Removing a recreated namespace stopped eviction](bug-removed-successor-blocks-eviction.md)
@@ -253,7 +267,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A revert's counts omitted an interrupted batch](bug-revert-counts-omit-batch.md)
 - [A revert took an earlier revert's writes for a client's](bug-revert-counts-own-writes-as-conflicts.md)
 - [A revert deleted an old version that its range had only uncovered](bug-revert-deletes-uncovered-version.md)
-- [One wide row or hot column failed a revert (partly open)](bug-revert-fails-on-wide-row.md)
+- [One wide row or hot column failed a revert](bug-revert-fails-on-wide-row.md)
 - [A revert kept a put that changed only a cell's ACL](bug-revert-ignores-cell-acl-change.md)
 - [A revert kept a cell TTL that the range had set](bug-revert-ignores-ttl-change.md)
 - [An expired later put kept the range's value visible](bug-revert-keeps-value-below-expired-put.md)
@@ -298,6 +312,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [With `hbase.wal.split.to.hfile`, a crash changed a standby](bug-split-to-hfile-changes-standby.md)
 - [An agent could start a step of an ended failback](bug-stale-agent-starts-ended-failback.md)
 - [A new owner declared intact backfill lost](bug-stale-backfill-watermark.md)
+- [After a repository had been empty, a failback left both sites read-only](bug-stale-fence-after-repository-returns.md)
 - [An obsolete bulk load kept the budget for held files](bug-stale-load-holds-fill-wal-budget.md)
 - [A differential full kept the sequence ids of a table's former regions](bug-stale-tombstone-sequence-ids.md)
 - [One tenant whose capture stalled stopped every other full](bug-stalled-tenant-blocks-all-fulls.md)
