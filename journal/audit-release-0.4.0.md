@@ -73,4 +73,5 @@ On ae0d06b7, the upgrade from ec867721 under load passed. On 369ed0e7, 26 of the
 - Six rows of a fuzzer with cell TTLs were wrong after a re-baseline and a compaction, on 5da61ae9. They look like a bug with deleted versions that has been fixed since, but were not isolated.
 - Read only: a scrub may count two short outages of one object as an hour. An outage of the remote NameNode stops expiry on S3. A queued revert does not renew its pin. On a full spool, a split makes the master's later region openings gaps. A failed `postDeleteNamespace` leaves the drop unlogged until the next master starts.
 - Read only: each record of a namespace's settings has all its grants, so a burst of grants may reach the limit on unsealed definitions. Two delayed alters of one promoted table may conflict. `SplitParentFiles` ignores snapshots of clones.
+- Reviewers (models) object to two tests. The expected failure in `StatusMergerTest` has a fixed state, so no fix can pass it. `DroppedVersionsTest.versionsBeyondThePendingLimitStayUntilALaterCompaction` retries its comparison of the source and the restore.
 - `tenant remove` on a paused, recreated namespace sends its predecessor's drop, which deletes that standby.

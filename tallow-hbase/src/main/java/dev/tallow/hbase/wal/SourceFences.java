@@ -39,13 +39,15 @@ public final class SourceFences {
       return;
     }
     // A repository that lost a promotion has recorded it again under a later id.
-    // A copy of it may have brought back the earlier id. No new promotion precedes its failback.
+    // A copy of it may have brought back the earlier id. A new promotion follows this step.
     List<TenantId> fences = listFences();
     boolean endsPromotion = step.phase() == Failover.Phase.PROTECTED && fences.contains(branch);
     for (TenantId fence : fences) {
       if (fence.name().equals(branch.name())
           && (fence.incarnation() < branch.incarnation()
-              || (endsPromotion && !fence.equals(branch)))) {
+              || (endsPromotion
+                  && !fence.equals(branch)
+                  && fence.incarnation() < step.phaseTime()))) {
         finishFailback(fence, step);
       }
     }

@@ -18,6 +18,7 @@ class SourceFencesTest {
   private static final TenantId BRANCH = new TenantId("acme", 10);
   private static final TenantId LATER_BRANCH = new TenantId("acme", 20);
   private static final long PROTECTED_FROM = 15;
+  private static final long PHASE_TIME = 25;
 
   private SourceFences fences;
 
@@ -32,7 +33,14 @@ class SourceFencesTest {
     fences.applyStep(
         branch,
         new Failover(
-            new TenantId(branch.name(), 1), 1, phase, 1, null, PROTECTED_FROM, null, null));
+            new TenantId(branch.name(), 1),
+            1,
+            phase,
+            PHASE_TIME,
+            null,
+            PROTECTED_FROM,
+            null,
+            null));
   }
 
   @Test
@@ -69,6 +77,17 @@ class SourceFencesTest {
     TenantId nextPromotion = new TenantId(BRANCH.name(), LATER_BRANCH.incarnation() + 1);
     applyPhase(nextPromotion, Phase.PROMOTED);
     applyPhase(BRANCH, Phase.PROTECTED);
+    assertThat(fences.listFences()).containsExactly(nextPromotion);
+  }
+
+  @Test
+  void lateStepOfAFailbackKeepsTheFenceOfAPromotionThatFollowedIt() throws IOException {
+    TenantId nextPromotion = new TenantId(BRANCH.name(), PHASE_TIME + 1);
+    applyPhase(BRANCH, Phase.PROMOTED);
+    applyPhase(nextPromotion, Phase.PROMOTED);
+
+    applyPhase(BRANCH, Phase.PROTECTED);
+
     assertThat(fences.listFences()).containsExactly(nextPromotion);
   }
 

@@ -67,7 +67,7 @@ final class ContinuousDdlCase {
           .containsExactly("a", "b");
 
       stopped.set(true);
-      assertThat(changes).succeedsWithin(Duration.ofMinutes(2));
+      assertThat(changes).succeedsWithin(Duration.ofSeconds(30));
     } finally {
       stopped.set(true);
       executor.shutdown();
