@@ -33,7 +33,7 @@ public final class SlowStorage {
     return Reflection.newProxy(
         ObjectStore.class,
         (proxy, method, arguments) -> {
-          if (arguments.length > 1 && arguments[1] instanceof byte[] content) {
+          if (arguments != null && arguments.length > 1 && arguments[1] instanceof byte[] content) {
             long writeNanos = enabled ? content.length * 8000L / nodeMbps : 0;
             long endNanos =
                 idleNanos.updateAndGet(idle -> Math.max(idle, System.nanoTime()) + writeNanos);
