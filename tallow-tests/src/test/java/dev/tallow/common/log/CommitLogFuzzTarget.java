@@ -6,11 +6,13 @@ import dev.tallow.common.format.CborDocumentFormat;
 import dev.tallow.common.format.FormatFuzzTargets;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.remote.restore.RestoreJob;
 import dev.tallow.tests.fuzz.RandomRecords;
 import dev.tallow.tests.fuzz.SelectingFuzzTarget;
 import dev.tallow.tests.simulation.MemoryObjectStore;
 import java.io.IOException;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +33,12 @@ public final class CommitLogFuzzTarget extends SelectingFuzzTarget {
             .toList();
     for (String name : names) {
       Class<?> type = Class.forName(name);
-      if (!type.isInterface() && CommitLog.StateMachine.class.isAssignableFrom(type)) {
+      if (type.getEnclosingClass() == RestoreJob.class) {
+        // Its constructor takes the initial state.
+        Field field = RestoreJob.class.getDeclaredField("MACHINE");
+        field.setAccessible(true);
+        addMachine((CommitLog.StateMachine<?, ?>) field.get(null));
+      } else if (!type.isInterface() && CommitLog.StateMachine.class.isAssignableFrom(type)) {
         Constructor<?> constructor = type.getDeclaredConstructor();
         constructor.setAccessible(true);
         addMachine((CommitLog.StateMachine<?, ?>) constructor.newInstance());
