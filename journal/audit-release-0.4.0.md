@@ -60,6 +60,19 @@ They only read the delay of DDL, the archiving of split parents, blocked standby
 
 On ae0d06b7, the upgrade from ec867721 under load passed. On 369ed0e7, 26 of the scripts of earlier finds were run once, and passed.
 
+## Cost
+
+Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy host. No run had a wrong row. One run of ec867721 did not finish its full, and the first run of each ended before the standbys had caught up.
+
+| median (range) during a full | ec867721 | 02e17945 |
+| --- | --- | --- |
+| remote NameNode calls per second | 447 (330–477) | 539 (526–591) |
+| source NameNode calls per second | 482 (355–484) | 493 (463–511) |
+| cores | 6.0 (5.1–6.2) | 6.0 (5.7–6.5) |
+| worst recovery-point age, s | 15.9 (14.6–28.3) | 16.7 (15.3–17.2) |
+| full, s | 32.3 (29.2 to unfinished) | 35.3 (30.2–41.7) |
+| restore, s | 6.8 (5.4–11.4) | 7.8 (6.0–8.2) |
+
 ## Leads, each seen once or only read
 
 - After an 11 s pause of the only server, `standby failback --timeout 80s` exited with 1 after 10 s, and changed nothing. This is [fixed](bug-failback-ignores-timeout.md).
