@@ -13,12 +13,12 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Stall;
 import dev.tallow.remote.catalog.Backup;
-import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Disproof;
 import dev.tallow.remote.catalog.NetSegments;
 import dev.tallow.remote.catalog.PendingBackfill;
+import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.Window;
@@ -54,7 +54,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
 
   public RemoteReporter(
       Storage storage,
-      Catalog catalog,
+      Repository catalog,
       Supplier<Settings> settings,
       InstantSource clock,
       Executor executor) {
@@ -112,7 +112,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
   }
 
   private record CatalogReporter(
-      Catalog catalog,
+      Repository catalog,
       Supplier<Settings> settings,
       InstantSource clock,
       CachedValue.Loader<Map<String, FullProgress>> fullProgress)
@@ -125,6 +125,11 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
     @Override
     public List<String> listKeys() throws IOException {
       return catalog.listTenants().stream().map(TenantId::toString).toList();
+    }
+
+    @Override
+    public List<String> refreshKeys() throws IOException {
+      return catalog.refreshTenants().stream().map(TenantId::toString).toList();
     }
 
     @Override

@@ -71,6 +71,11 @@ public final class TenantReports<T extends TenantReport> {
 
     List<String> listKeys() throws IOException;
 
+    /** As {@link #listKeys}, with every tenant created before this call. */
+    default List<String> refreshKeys() throws IOException {
+      return listKeys();
+    }
+
     String getNamespace(String key);
 
     /** Reads a tenant; unless {@code refresh} is set, from what this process has seen. */
@@ -133,6 +138,9 @@ public final class TenantReports<T extends TenantReport> {
   Result<T> collect(@Nullable String tenant) throws IOException, InterruptedException {
     Map<String, T> known = published.get();
     List<String> keys = reporter.listKeys();
+    if (tenant != null && keys.stream().noneMatch(key -> matches(key, tenant))) {
+      keys = reporter.refreshKeys();
+    }
     long oldestValidTime = clock.millis() - MAX_REPORT_AGE_MILLIS;
     List<T> reports = new ArrayList<>();
     Map<String, Future<T>> pending = new LinkedHashMap<>();

@@ -100,6 +100,28 @@ class RemoteReporterTest {
         .startsWith("tenant acme: standby-sync has made no progress");
   }
 
+  @Test
+  void namedTenantIsFoundAlthoughTheNotificationOfItsCreationWasLost() throws Exception {
+    RemoteReporter reporter = createReporter();
+    reporter.readReport(null);
+
+    createTenantWithoutNotification("second");
+    assertThat(reporter.readReport("second").tenants())
+        .extracting(RemoteTenant::key)
+        .containsExactly("second@1");
+
+    createTenantWithoutNotification("third");
+    assertThat(reporter.readEvents("third", 10))
+        .extracting(Event::type)
+        .containsExactly(Event.Type.DRILL_FAILED);
+  }
+
+  private void createTenantWithoutNotification(String name) throws IOException {
+    new Repository(Storages.open(storage.objects()), clock)
+        .open(new TenantId(name, 1))
+        .recordEvent(Event.of(time.get(), Event.Type.DRILL_FAILED, name, "rows differ"));
+  }
+
   private List<String> listProblems(RemoteReporter reporter) throws Exception {
     RemoteReport report = reporter.readReport(null);
     return StatusMerger.mergeReports(
