@@ -5,4 +5,4 @@
 - **Cause:** A hold froze its tenant's resolved time until the entry that ended it was read. The tenant's older log filled the shard meanwhile, and a full shard reads only the most delayed stream. It reached neither the journal's newer records nor a load's marker behind the backlog.
 - **Fix:** The journal, which takes no space in batches, is read to its end in every pass. A RegionServer's hold that has ended delays only barriers: the unread marker gets a time after everything that is resolved.
 - **Cost:** A loss that the journal records during a backlog starts at the tenant's resolved time, which may be earlier than before.
-- **Test:** `CaptureProgressTest`; two of its cases failed before. `BacklogWorkTest.aHoldEndsWhenATrailingStreamPassesItsEnd` required the frozen time, and now requires the same of the pass that barriers wait for.
+- **Test:** `CaptureProgressTest`; two of its cases failed before. `BacklogWorkTest.aHoldEndsWhenATrailingStreamPassesItsEnd` requires the frozen time for a hold of the journal. `aRegionServersHoldDelaysBarriersUntilATrailingStreamPassesItsEnd` requires the same of the pass that barriers wait for.

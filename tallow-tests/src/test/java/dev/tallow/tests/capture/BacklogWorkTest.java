@@ -10,6 +10,7 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Stalls;
 import dev.tallow.source.capture.CaptureClock;
+import dev.tallow.source.capture.Progress;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.Shards;
@@ -134,7 +135,7 @@ class BacklogWorkTest {
 
   @Test
   void aBarrierEndsWhenATrailingStreamPassesIt() throws Exception {
-    Run run = Run.startTrailing(directory);
+    Run run = Run.startTrailing(directory, SETTINGS);
     long barrierTime = run.time;
     CaptureClock.Barrier barrier = run.sequencer.startBarrier("tenant0");
 
@@ -145,20 +146,27 @@ class BacklogWorkTest {
 
   @Test
   void aHoldEndsWhenATrailingStreamPassesItsEnd() throws Exception {
-    Run run = Run.startTrailing(directory);
+    // The journal is read without a time window, so the shards must have space for the backlog.
+    Run run =
+        Run.startTrailing(directory, new Settings(Map.of("log.cap", "1GB", "capture.shards", "2")));
+    run.source.setJournalServers(true);
     long heldSampleTime = run.time;
-    run.source.setHeldTenants(Set.of("tenant0"));
-    run.runStep();
-    run.source.setHeldTenants(Set.of());
-    long heldPass =
-        run.shards.listShards().stream()
-            .mapToLong(shard -> run.shards.getView().getState(shard).getProgress("tenant0").pass())
-            .max()
-            .orElseThrow();
+    Progress held = run.holdForOneStep();
 
-    run.trailUntil(() -> run.shards.getView().getProgress("tenant0").pass() > heldPass);
+    run.trailUntil(() -> run.getCapturedTime("tenant0") > held.time());
 
     assertThat(run.getCapturedTime("tenant0")).isGreaterThan(heldSampleTime);
+  }
+
+  @Test
+  void aRegionServersHoldDelaysBarriersUntilATrailingStreamPassesItsEnd() throws Exception {
+    Run run = Run.startTrailing(directory, SETTINGS);
+    long heldSampleTime = run.time;
+    Progress held = run.holdForOneStep();
+
+    run.trailUntil(() -> run.shards.getView().getProgress("tenant0").pass() > held.pass());
+
+    assertThat(run.getCapturedTime("tenant0")).isGreaterThan(Math.max(heldSampleTime, held.time()));
   }
 
   /** One agent. In a step, each shard makes at most one pass, and then the sequencer runs. */
@@ -209,12 +217,35 @@ class BacklogWorkTest {
     }
 
     /** Returns a run whose reads are slower than its busiest servers' writes. */
-    static Run startTrailing(Path directory) throws Exception {
-      Run run = new Run(directory, START_TIME + 30_000);
+    static Run startTrailing(Path directory, Settings settings) throws Exception {
+      Run run = new Run(directory, START_TIME + 30_000, 40, settings);
       run.source.stopWriting(Long.MAX_VALUE);
       run.source.setReadListener(server -> run.time += 400);
       run.runStep();
       return run;
+    }
+
+    /** Requires that no shard advances tenant0, and returns its maximum time and pass. */
+    Progress holdForOneStep() throws Exception {
+      Progress before = getMaxProgress();
+      long capturedTime = getCapturedTime("tenant0");
+      source.setHeldTenants(Set.of("tenant0"));
+      runStep();
+      source.setHeldTenants(Set.of());
+      assertThat(getMaxProgress()).isEqualTo(before);
+      assertThat(getCapturedTime("tenant0")).isEqualTo(capturedTime);
+      return before;
+    }
+
+    private Progress getMaxProgress() {
+      long maxTime = 0;
+      long maxPass = 0;
+      for (Shard shard : shards.listShards()) {
+        Progress progress = shards.getView().getState(shard).getProgress("tenant0");
+        maxTime = Math.max(maxTime, progress.time());
+        maxPass = Math.max(maxPass, progress.pass());
+      }
+      return new Progress(maxTime, maxPass, maxPass, null);
     }
 
     void trailUntil(Callable<Boolean> condition) throws Exception {

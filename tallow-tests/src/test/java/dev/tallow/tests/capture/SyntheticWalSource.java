@@ -43,6 +43,7 @@ final class SyntheticWalSource implements WalSource {
   private volatile long endTime = Long.MAX_VALUE;
   private volatile Consumer<String> readListener = server -> {};
   private volatile Set<String> heldTenants = Set.of();
+  private volatile boolean journalServers;
 
   private record Region(String tenant, RegionEpoch epoch) {}
 
@@ -99,6 +100,11 @@ final class SyntheticWalSource implements WalSource {
     heldTenants = tenants;
   }
 
+  /** Sets the result of {@link #isJournal} for every server. */
+  void setJournalServers(boolean journal) {
+    journalServers = journal;
+  }
+
   long countEntries() {
     return servers.values().stream().mapToLong(this::countEntries).sum();
   }
@@ -111,6 +117,11 @@ final class SyntheticWalSource implements WalSource {
   public Set<String> listServers() {
     network.awaitRoundTrips(4);
     return servers.keySet();
+  }
+
+  @Override
+  public boolean isJournal(String server) {
+    return journalServers;
   }
 
   @Override
