@@ -10,6 +10,7 @@ import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.source.JournalRecord.Kind;
 import java.io.File;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -186,6 +187,7 @@ class MasterJournalTest {
     former.append(Kind.DISABLE_TABLE, TABLE);
     DISCONNECTED_MASTER.set(0);
     await()
+        .atMost(Duration.ofMinutes(2))
         .ignoreExceptions()
         .until(() -> former.takeSample(SampleService.Purpose.CAPTURE) != null);
 

@@ -7,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
@@ -52,5 +54,7 @@ class StartMarkerTest {
     Files.delete(file);
 
     await().atMost(Duration.ofMinutes(1)).until(() -> markers.hasStart(SERVER));
+    // The retry still creates the marker's checksum file, which could fail the directory's cleanup.
+    ForkJoinPool.commonPool().awaitQuiescence(1, TimeUnit.MINUTES);
   }
 }
