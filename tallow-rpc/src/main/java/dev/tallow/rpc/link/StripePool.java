@@ -56,6 +56,9 @@ final class StripePool {
   /** The last time at which the outstanding bytes could be delivered within the timeout. */
   private long drainableTime;
 
+  /** The pool accepts the bytes that it can deliver in this time, half of {@code link.timeout}. */
+  private long maxQueueMillis;
+
   private long failureTime;
 
   /** {@code session} receives responses, and the failures that end the session. */
@@ -92,7 +95,15 @@ final class StripePool {
     for (Stripe stripe : listUsable()) {
       windowBytes += stripe.getWindowBytes(now);
     }
-    return Math.max(0, WINDOWS_PER_CAPACITY * windowBytes - outstandingBytes);
+    // On a link far below link.bandwidth, the minimum windows alone would end the session.
+    long capacityBytes =
+        Math.min(WINDOWS_PER_CAPACITY * windowBytes, getDrainableBytes(maxQueueMillis, now));
+    return Math.max(0, capacityBytes - outstandingBytes);
+  }
+
+  private long getDrainableBytes(long durationMillis, long now) {
+    return LinkProtocol.MAX_MESSAGE_BYTES
+        + delivered.getBytesPerSecond(now) * durationMillis / 1000;
   }
 
   /** Queues a slice for {@link #fillStripes}. */
@@ -166,9 +177,8 @@ final class StripePool {
   /** Repeats the slices of stalled connections, or ends a session that cannot deliver its data. */
   void checkProgress(long timeoutMillis) {
     long now = clock.millis();
-    if (outstandingBytes
-        <= LinkProtocol.MAX_MESSAGE_BYTES
-            + delivered.getBytesPerSecond(now) * timeoutMillis / 1000) {
+    maxQueueMillis = timeoutMillis / 2;
+    if (outstandingBytes <= getDrainableBytes(timeoutMillis, now)) {
       drainableTime = now;
     } else if (now - drainableTime > timeoutMillis) {
       // Only a reset takes the queued bytes back from the sockets, so that log can overtake them.

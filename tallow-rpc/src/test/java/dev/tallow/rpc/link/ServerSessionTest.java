@@ -2,6 +2,7 @@ package dev.tallow.rpc.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.link.Lane;
 import dev.tallow.common.link.Priorities;
@@ -186,5 +187,24 @@ class ServerSessionTest implements ServerSession.Events {
     queueMillis = 200;
     measureRate(10);
     assertThat(closeCauses).singleElement().asString().contains("the link slowed");
+  }
+
+  /** As the session that follows a collapse, when fulls are retried before the log. */
+  @ParameterizedTest
+  @ValueSource(strings = {"3s", "5s"})
+  void aSessionOnACollapsedLinkQueuesOnlyWhatItCanDeliverWithinTheTimeout(String timeout)
+      throws IOException {
+    settings = new Settings(Map.of("link.bandwidth", "800Mbps", "link.timeout", timeout));
+    linkRate = 250_000;
+    long maxQueuedBytes = linkRate * settings.get(LinkSettings.TIMEOUT).toSeconds();
+    addCalls(10);
+
+    for (int second = 0; second < 60; second++) {
+      measureRate(1);
+      assertThat(closeCauses).isEmpty();
+      assertThat(session.getPool().getOutstandingBytes()).isLessThan(maxQueuedBytes);
+    }
+
+    assertThat(measureRate(60)).isGreaterThan(linkRate * 9 / 10);
   }
 }

@@ -16,6 +16,7 @@ public final class Bottleneck {
   private boolean up;
   private double bytesPerNano = 1;
   private long delayNanos;
+  private long enqueuedBytes;
   private long idleAtNanos = System.nanoTime();
 
   public synchronized void configure(boolean isUp, double mbps, long rttMs) {
@@ -60,6 +61,7 @@ public final class Bottleneck {
       waitUntilUp();
       departure = Math.max(idleAtNanos, System.nanoTime()) + (long) (byteCount / bytesPerNano);
       idleAtNanos = departure;
+      enqueuedBytes += byteCount;
       arrival = departure + delayNanos;
     }
     sleepUntil(departure - QUEUE_NANOS);
@@ -71,6 +73,11 @@ public final class Bottleneck {
     sleepUntil(arrivalNanos);
     waitUntilUp();
     deliveredBytes.addAndGet(byteCount);
+  }
+
+  /** Returns the bytes that have been delivered, or are in flight. */
+  public synchronized long getEnqueuedBytes() {
+    return enqueuedBytes;
   }
 
   public long getDeliveredBytes() {
