@@ -1,7 +1,15 @@
 # After a cell's own TTL, copies can differ in an overwritten version (open)
 
 - **Found by:** a developer (a model), while fixing [the case of distinct timestamps](bug-restore-uncovers-dropped-version.md).
-- **Symptom:** A put with its own TTL overwrites one with the same timestamp, and the region flushes. After the expiry the region's column is empty, and the resolved log has the first put. By reading, the same follows an increment or append with a shorter TTL under `VERSIONS=1`, and an excess version under `NEW_VERSION_BEHAVIOR`.
-- **Cause:** HBase drops those versions in its matcher or in the MemStore, before the plugin's scanner sees them.
-- **Fix:** None. The fix for distinct timestamps was the attempt, and does not extend to these. For equal keys, a standby would have to keep two puts with one key, which its own flush cannot, and the runs of a full have distinct keys. For the other two, a hook in HBase's tracker and a read before each increment are untried.
-- **Test:** `DroppedVersionsTest.logOmitsAPutThatAnExpiringOneWithItsTimestampOverwrote`, which is expected to fail.
+- **Symptom:** After a put's own TTL, the source and a copy differ in the version below it, in the four cases below.
+- **Fix:** None. Each attempt ran on a real region, and was withdrawn.
+- **Test:** The expected failures in `UnloggedVersionsTest`. The last case has none.
+
+| case | cause | attempt and result |
+| --- | --- | --- |
+| Both puts have the same timestamp | HBase's matcher drops the first before the plugin's scanner sees it. A full has distinct keys. | The resolver hid an overwritten put after the expiry too. That fixed a flush of both, and broke two files, where the source shows the first put. An exact copy needs two puts with one key, which no reset, full or flushed standby can hold. |
+| `NEW_VERSION_BEHAVIOR` | A major compaction drops the version in HBase's tracker; flushes keep it. Fulls omit it. | Lifting the limit in every major compaction and logging a reset fixed the log for that drop. The full still lacked the version, and the reset of any later delete removed it from the log while the source kept it. Resets, fulls and the standby would each have to run the tracker once for every expiry time. |
+| Puts 1 and 2 are in a compaction. Put 2 is deleted, and a flush drops put 3 below put 4, which has a TTL. | The flush's reset lists put 1. The compaction counts put 2, and drops put 1 as an ordinary excess version. | Searching later files for version tombstones fixed the test. It cannot help a compaction that has passed the column before the flush, and its 1 s limit would make large compactions keep their excess versions. Rewriting put 1 with the reset is untried: a background write would have to pass fences, quotas and reverts. |
+| The put expires between a drop's commit and its reset | Cuts in that interval have the dropped version. | Columns that expire within an hour are now logged first, which shortens the interval. A reset before the commit would be wrong after a failed compaction. |
+
+Increments and appends are not affected: HBase 2.6.4 adds their cells to the MemStore like any put. `DroppedVersionsTest.logFollowsTheExpiryOfAnIncrementOrAppend` shows that.

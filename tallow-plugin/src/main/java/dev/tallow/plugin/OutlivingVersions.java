@@ -54,6 +54,16 @@ public final class OutlivingVersions {
         && permanentCount + expiryTimes.stream().filter(time -> time >= expiryTime).count() < limit;
   }
 
+  /** Returns a lower bound on the time at which an expiry uncovers an outliving put. */
+  long getUncoverTime() {
+    return expiryTimes.element();
+  }
+
+  /** Whether {@code cell} has a TTL of its own. */
+  public static boolean hasTtl(Cell cell) {
+    return computeExpiryTime(cell) != NEVER;
+  }
+
   private static long computeExpiryTime(Cell put) {
     Tag ttl =
         put.getTagsLength() == 0

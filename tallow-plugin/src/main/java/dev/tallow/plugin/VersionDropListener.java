@@ -11,9 +11,9 @@ public interface VersionDropListener {
   /**
    * Returns false if the output must keep {@code put}, which is valid only during the call.
    *
-   * @param newerByteCount the size of the column's newer puts in the input
+   * @param uncoverTime the earliest time at which an expiry would make {@code put} visible
    */
-  default boolean addDroppedPut(Cell put, long newerByteCount) {
+  default boolean addDroppedPut(Cell put, long uncoverTime) {
     return true;
   }
 

@@ -11,7 +11,6 @@ import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.PrivateCellUtil;
-import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.ScanType;
@@ -54,7 +53,6 @@ final class VersionLimitScanner extends ForwardingScanner {
   private long putTimestamp;
   private long columnTombstoneTimestamp;
   private long storedCount;
-  private long storedByteCount;
   private long visibleCount;
 
   VersionLimitScanner(
@@ -121,7 +119,6 @@ final class VersionLimitScanner extends ForwardingScanner {
     putTimestamp = NONE;
     columnTombstoneTimestamp = NONE;
     storedCount = 0;
-    storedByteCount = 0;
     visibleCount = 0;
     storedTombstones.startColumn();
     outlivingVersions.startColumn();
@@ -177,10 +174,6 @@ final class VersionLimitScanner extends ForwardingScanner {
             || keepsOutlivingVersion(put);
     storedTombstones.addPut(timestamp);
     outlivingVersions.addPut(put);
-    storedByteCount += put.getSerializedSize();
-    if (MobUtils.isMobReferenceCell(put) && MobUtils.hasValidMobRefCellValue(put)) {
-      storedByteCount += MobUtils.getMobValueLength(put);
-    }
     return accepted;
   }
 
@@ -191,7 +184,8 @@ final class VersionLimitScanner extends ForwardingScanner {
         || !outlivingVersions.isOutliving(put, limit + storedTombstones.countMaskedPuts(put))) {
       return false;
     }
-    return dropListener == null || !dropListener.addDroppedPut(put, storedByteCount);
+    return dropListener == null
+        || !dropListener.addDroppedPut(put, outlivingVersions.getUncoverTime());
   }
 
   /** Keeps the visible puts, and the deleted ones that a time-range scan can return. */

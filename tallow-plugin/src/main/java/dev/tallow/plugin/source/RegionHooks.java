@@ -234,6 +234,7 @@ final class RegionHooks extends VersionLimitObserver {
   }
 
   private void prepareEdit(WALKey key, WALEdit edit) throws Exception {
+    droppedVersions.trackEdit(edit);
     if (batchLock.isExclusive()) {
       ColumnReset.Attribute resets = new ColumnReset.Attribute();
       ColumnReset.addResets(edit, region, resets);

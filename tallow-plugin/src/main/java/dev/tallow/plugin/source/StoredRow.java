@@ -31,12 +31,21 @@ import org.apache.hadoop.hbase.util.CollectionBackedScanner;
  */
 final class StoredRow implements AutoCloseable {
   private final HStore store;
-  private final Cell firstKey;
   private final ScanQueryMatcher matcher;
   private final KeyValueHeap heap;
+  private Cell firstKey;
 
   /** Opens the row of {@code key}. The store must lack NEW_VERSION_BEHAVIOR. */
   StoredRow(HStore store, Cell key) throws IOException {
+    this(store, key, /* singleRow= */ true);
+  }
+
+  /** As the constructor, but {@link #seekRow} can advance to later rows. */
+  static StoredRow openSeekable(HStore store, Cell key) throws IOException {
+    return new StoredRow(store, key, /* singleRow= */ false);
+  }
+
+  private StoredRow(HStore store, Cell key, boolean singleRow) throws IOException {
     this.store = store;
     firstKey = createFirstKey(key, HConstants.EMPTY_BYTE_ARRAY);
     ScanInfo limits = store.getScanInfo();
@@ -58,7 +67,16 @@ final class StoredRow implements AutoCloseable {
         UserScanQueryMatcher.create(
             new Scan().readAllVersions(), unlimited, null, minTimestamp, now, null);
     matcher.setToNewRow(firstKey);
-    heap = openHeap(store, firstKey, List.of());
+    heap = singleRow ? openHeap(store, firstKey, List.of()) : openRangeHeap(store, firstKey);
+  }
+
+  /** Advances to the row of {@code key}, which must not precede the current row. */
+  void seekRow(Cell key) throws IOException {
+    if (!containsColumn(key)) {
+      firstKey = createFirstKey(key, HConstants.EMPTY_BYTE_ARRAY);
+      matcher.setToNewRow(firstKey);
+      heap.reseek(firstKey);
+    }
   }
 
   boolean containsColumn(Cell column) {
@@ -133,6 +151,34 @@ final class StoredRow implements AutoCloseable {
       unused.forEach(KeyValueScanner::close);
       scanners.removeAll(unused);
       scanners.add(new CollectionBackedScanner(pending, store.getComparator()));
+    } catch (RuntimeException e) {
+      scanners.forEach(KeyValueScanner::close);
+      throw e;
+    }
+    return mergeScanners(store, scanners, firstKey);
+  }
+
+  /** Merges the stored cells from {@code firstKey} on, and adds no block to the cache. */
+  private static KeyValueHeap openRangeHeap(HStore store, Cell firstKey) throws IOException {
+    byte[] row = CellUtil.cloneRow(firstKey);
+    List<KeyValueScanner> scanners =
+        store.getScanners(
+            false,
+            true,
+            false,
+            null,
+            row,
+            true,
+            HConstants.EMPTY_END_ROW,
+            false,
+            Long.MAX_VALUE,
+            false);
+    return mergeScanners(store, scanners, firstKey);
+  }
+
+  private static KeyValueHeap mergeScanners(
+      HStore store, List<KeyValueScanner> scanners, Cell firstKey) throws IOException {
+    try {
       for (KeyValueScanner scanner : scanners) {
         scanner.seek(firstKey);
       }

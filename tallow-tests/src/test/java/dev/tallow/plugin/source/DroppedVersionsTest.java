@@ -2,9 +2,7 @@ package dev.tallow.plugin.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.awaitility.Awaitility.await;
 
-import com.google.common.io.Closer;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
@@ -14,31 +12,24 @@ import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.hbase.SchemaConverter;
-import dev.tallow.hbase.snapshot.LocalSnapshots;
-import dev.tallow.hbase.wal.LoggedCells;
 import dev.tallow.plugin.ForwardingScanner;
-import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
-import dev.tallow.tests.plugin.LocalFiles;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.stream.Stream;
-import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.NotServingRegionException;
+import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Put;
-import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
-import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.ScanType;
@@ -46,35 +37,13 @@ import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A real region with the source's hooks must equal its log and its fulls after cells expire. */
-class DroppedVersionsTest {
-  private static final byte[] KEY = {'k'};
-  private static final long DAY_MILLIS = 86_400_000;
-  private static final long NO_TTL = Long.MAX_VALUE;
-
-  private final Closer resources = Closer.create();
-  private final LoggedCells log = new LoggedCells();
-  private final long now = System.currentTimeMillis();
-
-  @TempDir private Path directory;
-  private HRegion region;
-  private RegionHooks plugin;
-  private ControlDirectory control;
-
-  @AfterEach
-  void closeRegion() throws IOException {
-    EnvironmentEdgeManager.reset();
-    resources.close();
-  }
-
+class DroppedVersionsTest extends LoggedRegionFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void logOmitsAVersionThatWasDroppedBelowAnExpiringOne(boolean compacts) throws IOException {
@@ -91,20 +60,6 @@ class DroppedVersionsTest {
     waitForResets();
 
     assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "HBase drops an overwritten put before any hook sees it",
-      withExceptions = AssertionError.class)
-  void logOmitsAPutThatAnExpiringOneWithItsTimestampOverwrote() throws IOException {
-    openRegion(1);
-    writePut(KEY, 1, NO_TTL);
-    writePut(KEY, 1, DAY_MILLIS);
-    region.flush(true);
-    waitForResets();
-
-    assertRestoreAfterDays(2, log.listCells());
   }
 
   @Test
@@ -156,35 +111,115 @@ class DroppedVersionsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 8 << 20})
-  void versionsBeyondThePendingLimitStayUntilALaterCompaction(int valueLength) throws IOException {
+  @CsvSource({"20000, 1, false", "20000, 1, true", "9, 8388608, false"})
+  void oneFlushOrCompactionDropsEveryReplacedVersion(
+      int columnCount, int valueLength, boolean compacts) throws IOException {
     openRegion(1);
-    int droppedCount = valueLength == 1 ? DroppedVersions.MAX_PENDING_COLUMN_COUNT : 7;
-    Put put = new Put(KEY).setDurability(Durability.SYNC_WAL);
-    for (int index = 0; index < droppedCount + 2; index++) {
-      put.addColumn(KEY, Bytes.toBytes(index), now + 1, KEY);
+    for (int version = 1; version <= 2; version++) {
+      Put[] puts = new Put[columnCount];
+      for (int index = 0; index < columnCount; index++) {
+        byte[] value = version == 1 ? KEY : new byte[valueLength];
+        puts[index] =
+            new Put(Bytes.toBytes(index / 2))
+                .addColumn(KEY, Bytes.toBytes(index), now + version, value)
+                .setDurability(Durability.SYNC_WAL)
+                .setTTL(version == 1 ? NO_TTL : DAY_MILLIS);
+      }
+      region.batchMutate(puts);
+      if (compacts || version == 2) {
+        region.flush(true);
+      }
     }
-    region.put(put);
-    put = new Put(KEY).setDurability(Durability.SYNC_WAL).setTTL(DAY_MILLIS);
-    for (int index = 0; index < droppedCount + 2; index++) {
-      put.addColumn(KEY, Bytes.toBytes(index), now + 2, new byte[valueLength]);
+    if (compacts) {
+      region.compact(true);
     }
-    region.put(put);
+    waitForResets();
+
+    assertThat(assertRestoreAfterDays(0, log.listCells())).hasSize(columnCount);
+    assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
+  }
+
+  @Test
+  void resetAppliesOnlyTheFamilyTombstonesOfItsRow() throws IOException {
+    openRegion(1);
+    for (int row = 0; row < 6; row++) {
+      writePut(Bytes.toBytes(row), 1, NO_TTL);
+      if (row % 2 == 0) {
+        region.delete(new Delete(Bytes.toBytes(row)).addFamily(KEY, now + 1));
+      }
+    }
+    region.flush(true);
+    for (int row = 0; row < 6; row++) {
+      writePut(Bytes.toBytes(row), 2, NO_TTL);
+      writePut(Bytes.toBytes(row), 3, DAY_MILLIS);
+    }
     region.flush(true);
     waitForResets();
 
-    assertThat(assertRestoreAfterDays(2, log.listCells())).hasSize(2);
+    assertThat(assertRestoreAfterDays(2, log.listCells())).hasSize(3);
+  }
 
-    // The first resets release their share of the limit just after their record ends.
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .untilAsserted(
-            () -> {
-              EnvironmentEdgeManager.reset();
-              region.compact(true);
-              waitForResets();
-              assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
-            });
+  @Test
+  void resetsOfImminentExpiriesAreLoggedFirst() throws IOException {
+    openRegion(1);
+    for (byte row = 0; row < 2; row++) {
+      writePut(new byte[] {row}, 1, NO_TTL);
+      writePut(new byte[] {row}, 2, row == 0 ? DAY_MILLIS : DAY_MILLIS / 25);
+    }
+    region.flush(true);
+    waitForResets();
+
+    assertThat(log.listCells())
+        .filteredOn(cell -> cell.type() == CellType.COLUMN_RESET)
+        .extracting(cell -> (int) cell.row()[0])
+        .containsExactly(1, 0);
+  }
+
+  @Test
+  void closeDropsAndLogsTheReplacedVersionsOfTheMemStore() throws IOException {
+    openRegion(1);
+    writePut(KEY, 1, NO_TTL);
+    writePut(KEY, 2, DAY_MILLIS);
+    region.close();
+    reopenRegion();
+
+    assertThat(listPendingLosses()).isEmpty();
+    assertThat(control.listLosses("")).isEmpty();
+    assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
+  }
+
+  @Test
+  void closingRegionRefusesOnlyPutsWithATtl() throws IOException {
+    openRegion(1);
+    plugin.preClose(null, /* abort= */ false);
+    writePut(KEY, 1, NO_TTL);
+
+    assertThatThrownBy(() -> writePut(KEY, 2, DAY_MILLIS))
+        .isInstanceOf(NotServingRegionException.class);
+    assertThat(log.listCells()).hasSize(1);
+    assertThat(assertRestoreAfterDays(0, log.listCells())).hasSize(1);
+    assertThat(control.listLosses("")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+  void logFollowsTheExpiryOfAnIncrementOrAppend(boolean appends, boolean flushes)
+      throws IOException {
+    openRegion(1);
+    for (long ttlMillis : new long[] {NO_TTL, NO_TTL, NO_TTL, DAY_MILLIS, DAY_MILLIS}) {
+      if (appends) {
+        region.append(new Append(KEY).addColumn(KEY, KEY, KEY).setTTL(ttlMillis));
+      } else {
+        region.increment(new Increment(KEY).addColumn(KEY, KEY, 1).setTTL(ttlMillis));
+      }
+    }
+    if (flushes) {
+      region.flush(true);
+    }
+    region.getWAL().sync();
+    waitForResets();
+
+    assertThat(assertRestoreAfterDays(2, log.listCells())).hasSize(flushes ? 0 : 1);
   }
 
   @Test
@@ -315,70 +350,6 @@ class DroppedVersionsTest {
         region.delete(new Delete(row).addColumn(KEY, KEY, now + random.nextInt(3 * round + index)));
       }
     }
-  }
-
-  private void openRegion(int maxVersions) throws IOException {
-    HRegion created =
-        LocalRegions.createRegion(
-            directory,
-            ColumnFamilyDescriptorBuilder.newBuilder(KEY).setMaxVersions(maxVersions),
-            resources);
-    created.close();
-    region = HRegion.openHRegion(created, null);
-    resources.register(region::close);
-    Configuration configuration = LocalRegions.createConfiguration(directory);
-    configuration.set(PluginSettings.SPOOL_KEY, directory.resolve("spool").toUri().toString());
-    control = ControlDirectory.open(configuration);
-    plugin = new RegionHooks(region, ClosedWalTest.createServices(configuration));
-    plugin.postOpen(null);
-    LocalRegions.loadObserver(region, plugin);
-    region.getWAL().registerWALActionsListener(log);
-  }
-
-  private void writePut(byte[] row, long offset, long ttlMillis) throws IOException {
-    Put put =
-        new Put(row).addColumn(KEY, KEY, now + offset, KEY).setDurability(Durability.SYNC_WAL);
-    region.put(ttlMillis == NO_TTL ? put : put.setTTL(ttlMillis));
-  }
-
-  private void waitForResets() throws IOException {
-    await().atMost(Duration.ofMinutes(2)).until(() -> listPendingLosses().isEmpty());
-    assertThat(control.listLosses("")).isEmpty();
-  }
-
-  private Set<String> listPendingLosses() throws IOException {
-    return control
-        .getPendingChanges(region.getRegionInfo().getEncodedName())
-        .read(control)
-        .lossCauses();
-  }
-
-  private List<Cell> readFull() throws IOException {
-    return Rows.readCells(LocalSnapshots.readSnapshot(region), Long.MAX_VALUE).stream()
-        .map(Rows::toStoredCell)
-        .toList();
-  }
-
-  /** Returns what both the region and a restore of {@code cells} show. */
-  private List<String> assertRestoreAfterDays(int dayCount, List<Cell> cells) throws IOException {
-    long offsetMillis = dayCount * DAY_MILLIS;
-    EnvironmentEdgeManager.injectEdge(() -> System.currentTimeMillis() + offsetMillis);
-    List<String> expected = LocalFiles.scanCells(region, new Scan());
-    assertThat(
-            LocalFiles.readPuts(
-                CellResolver.resolve(
-                    CellCursor.of(sortCells(cells)), getSchema(), now + offsetMillis)))
-        .as("after %d days", dayCount)
-        .isEqualTo(expected);
-    return expected;
-  }
-
-  private TableSchema getSchema() {
-    return SchemaConverter.fromHBase(region.getTableDescriptor());
-  }
-
-  private static List<Cell> sortCells(List<Cell> cells) {
-    return cells.stream().sorted(Cell.ORDER).toList();
   }
 
   /** Begins the region's close after a compaction's first row. */

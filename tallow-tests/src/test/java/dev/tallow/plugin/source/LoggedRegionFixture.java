@@ -1,0 +1,142 @@
+package dev.tallow.plugin.source;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.google.common.io.Closer;
+import dev.tallow.common.full.Rows;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.resolve.CellResolver;
+import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.hbase.snapshot.LocalSnapshots;
+import dev.tallow.hbase.wal.LoggedCells;
+import dev.tallow.plugin.PluginSettings;
+import dev.tallow.tests.plugin.LocalFiles;
+import dev.tallow.tests.plugin.LocalRegions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.RegionServerServices;
+import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A real region with the source's hooks, and the cells that its WAL gives an agent. */
+abstract class LoggedRegionFixture {
+  static final byte[] KEY = {'k'};
+  static final long DAY_MILLIS = 86_400_000;
+  static final long NO_TTL = Long.MAX_VALUE;
+
+  final Closer resources = Closer.create();
+  final LoggedCells log = new LoggedCells();
+  final long now = System.currentTimeMillis();
+
+  @TempDir private Path directory;
+  private RegionServerServices services;
+  HRegion region;
+  RegionHooks plugin;
+  ControlDirectory control;
+
+  @AfterEach
+  void closeRegion() throws IOException {
+    EnvironmentEdgeManager.reset();
+    resources.close();
+  }
+
+  void openRegion(int maxVersions) throws IOException {
+    openRegion(ColumnFamilyDescriptorBuilder.newBuilder(KEY).setMaxVersions(maxVersions));
+  }
+
+  void openRegion(ColumnFamilyDescriptorBuilder family) throws IOException {
+    HRegion created = LocalRegions.createRegion(directory, family, resources);
+    created.close();
+    region = HRegion.openHRegion(created, null);
+    resources.register(region::close);
+    Configuration configuration = createConfiguration();
+    control = ControlDirectory.open(configuration);
+    services = ClosedWalTest.createServices(configuration);
+    plugin = new RegionHooks(region, services);
+    plugin.postOpen(null);
+    LocalRegions.loadObserver(region, plugin);
+    region.getWAL().registerWALActionsListener(log);
+  }
+
+  /** Replaces the closed region, and has the hooks observe the opening. */
+  @SuppressWarnings("deprecation")
+  void reopenRegion() throws IOException {
+    Configuration configuration = createConfiguration();
+    region =
+        new HRegion(
+            region.getRegionFileSystem(),
+            region.getWAL(),
+            configuration,
+            region.getTableDescriptor(),
+            null);
+    resources.register(region::close);
+    plugin = new RegionHooks(region, services);
+    LocalRegions.loadObserver(region, plugin);
+    region.initialize();
+  }
+
+  private Configuration createConfiguration() {
+    Configuration configuration = LocalRegions.createConfiguration(directory);
+    configuration.set(PluginSettings.SPOOL_KEY, directory.resolve("spool").toUri().toString());
+    return configuration;
+  }
+
+  void writePut(byte[] row, long offset, long ttlMillis) throws IOException {
+    Put put =
+        new Put(row).addColumn(KEY, KEY, now + offset, KEY).setDurability(Durability.SYNC_WAL);
+    region.put(ttlMillis == NO_TTL ? put : put.setTTL(ttlMillis));
+  }
+
+  void waitForResets() throws IOException {
+    await().atMost(Duration.ofMinutes(2)).until(() -> listPendingLosses().isEmpty());
+    assertThat(control.listLosses("")).isEmpty();
+  }
+
+  Set<String> listPendingLosses() throws IOException {
+    return control
+        .getPendingChanges(region.getRegionInfo().getEncodedName())
+        .read(control)
+        .lossCauses();
+  }
+
+  List<Cell> readFull() throws IOException {
+    return Rows.readCells(LocalSnapshots.readSnapshot(region), Long.MAX_VALUE).stream()
+        .map(Rows::toStoredCell)
+        .toList();
+  }
+
+  /** Returns what both the region and a restore of {@code cells} show. */
+  List<String> assertRestoreAfterDays(int dayCount, List<Cell> cells) throws IOException {
+    long offsetMillis = dayCount * DAY_MILLIS;
+    EnvironmentEdgeManager.injectEdge(() -> System.currentTimeMillis() + offsetMillis);
+    List<String> expected = LocalFiles.scanCells(region, new Scan());
+    assertThat(
+            LocalFiles.readPuts(
+                CellResolver.resolve(
+                    CellCursor.of(sortCells(cells)), getSchema(), now + offsetMillis)))
+        .as("after %d days", dayCount)
+        .isEqualTo(expected);
+    return expected;
+  }
+
+  TableSchema getSchema() {
+    return SchemaConverter.fromHBase(region.getTableDescriptor());
+  }
+
+  static List<Cell> sortCells(List<Cell> cells) {
+    return cells.stream().sorted(Cell.ORDER).toList();
+  }
+}
