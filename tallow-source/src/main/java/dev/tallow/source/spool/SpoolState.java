@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param lastIncarnation of the newest tenant id, which a later one must exceed
  * @param openGap set while the log ends with a gap
  * @param backfills of queued and of released net segments, oldest first
- * @param pauseSuspended whether the mode is {@link Mode#EXCLUDED}, and was a pause before that
+ * @param pauseSuspended whether the mode is unprotected, and keeps an earlier pause
  * @param answeredGenerations by the ids of the newest fulls, the last generation of snapshots that
  *     a server accepted, or {@link Integer#MAX_VALUE} once the full is stored
  * @param sentBackfillChecksums of the backfill parts that the remote site confirmed last
@@ -93,6 +93,16 @@ public record SpoolState(
   /** Whether a pause keeps the queue unsent. The gap of an exclusion is sent despite one. */
   public boolean isPaused() {
     return mode == Mode.PAUSED || (pauseSuspended && hasPredecessorLog());
+  }
+
+  /**
+   * Whether the unprotected mode {@code next} suspends a pause. A removal ends the pause of the
+   * current id, but not that of a predecessor, whose drop would delete its standby.
+   */
+  boolean keepsPauseIn(Mode next) {
+    return next == Mode.EXCLUDED
+        ? mode == Mode.PAUSED || pauseSuspended
+        : tenant != null && isPaused() && hasPredecessorLog();
   }
 
   /** Whether the queue has log of a dropped namespace. */

@@ -415,11 +415,7 @@ public final class TenantQueue implements TenantSpool {
           state -> {
             List<SpoolChange> changes =
                 new ArrayList<>(Evictions.listEvictionChanges(state, gap, clock.millis()));
-            changes.add(
-                new SpoolChange.SetMode(
-                    mode,
-                    mode == SpoolState.Mode.EXCLUDED
-                        && (state.mode() == SpoolState.Mode.PAUSED || state.pauseSuspended())));
+            changes.add(new SpoolChange.SetMode(mode, state.keepsPauseIn(mode)));
             return changes;
           });
       return;
@@ -427,7 +423,7 @@ public final class TenantQueue implements TenantSpool {
     commit(
         state -> {
           List<SpoolChange> changes = new ArrayList<>();
-          if (state.pauseSuspended()) {
+          if (state.pauseSuspended() && state.mode() == SpoolState.Mode.EXCLUDED) {
             // The end of an exclusion is no operator's request, and restores the pause.
             changes.add(new SpoolChange.SetMode(SpoolState.Mode.PAUSED, false));
           } else if (state.mode() != mode) {

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -73,6 +74,27 @@ class PredecessorLogTest {
     assertThat(state.queue().get(0).segment().gap().cause()).isEqualTo(cause);
     assertThat(state.queue().get(1).segment().dropsNamespace()).isTrue();
     assertThat(state.eviction().cause()).isEqualTo(Gap.Cause.TENANT_REMOVED);
+  }
+
+  @Test
+  void removalOfTheSuccessorKeepsAPausedDropUnsentUntilAResumption(@TempDir Path directory)
+      throws IOException {
+    TenantSpool queue = openQueue(directory);
+    Segment lastWrites = appendSegment(queue, "dropped");
+    queue.setMode(SpoolState.Mode.PAUSED);
+    queue.append(Evictions.listGapSegments(10, 11, new Gap(Gap.Cause.OPERATOR, ""), true).get(0));
+    appendSegment(queue, "current");
+
+    for (int count = 0; count < 2; count++) {
+      queue.setMode(SpoolState.Mode.REMOVED);
+      assertThat(queue.refresh().isPaused()).isTrue();
+    }
+    assertThat(queue.getState().mode()).isEqualTo(SpoolState.Mode.REMOVED);
+
+    queue.setMode(SpoolState.Mode.ACTIVE);
+    assertThat(queue.refresh().mode()).isEqualTo(SpoolState.Mode.ACTIVE);
+    assertThat(queue.getState().isPaused()).isFalse();
+    assertThat(queue.getState().queue().get(0).segment()).isEqualTo(lastWrites);
   }
 
   private static TenantSpool openQueue(Path directory) throws IOException {
