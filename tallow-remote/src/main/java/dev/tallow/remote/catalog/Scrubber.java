@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import com.google.common.primitives.Longs;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
@@ -33,8 +34,8 @@ public final class Scrubber {
   /** Far longer than the restart of a DataNode, because damage starts a full. */
   private static final Duration UNREADABLE_TIMEOUT = Duration.ofHours(1);
 
-  /** Two failures with a pause or a clock step between them are no lasting one. */
-  private static final int MIN_READ_ATTEMPT_COUNT = 10;
+  /** The most that the time between two failures counts, so a pause or clock step is no outage. */
+  private static final long MAX_FAILURE_INTERVAL_MILLIS = UNREADABLE_TIMEOUT.toMillis() / 10;
 
   private final Repository repository;
   private final Supplier<Settings> settings;
@@ -56,8 +57,23 @@ public final class Scrubber {
 
   private record RepairInput(List<String> damagedIds, String newestIntactId) {}
 
-  /** The consecutive steps that found the object {@code path} unreadable. */
-  private record ReadFailures(String path, long firstTime, int count) {}
+  /**
+   * The consecutive steps that found the object {@code path} unreadable.
+   *
+   * @param position the stored one, which changes if another server has read the object
+   */
+  private record ReadFailures(
+      String path, Position position, long firstTime, long lastTime, long unreadableMillis) {
+    ReadFailures addFailure(ReadFailures next) {
+      if (!path.equals(next.path) || !position.equals(next.position)) {
+        return next;
+      }
+      long addedMillis =
+          Longs.constrainToRange(next.lastTime - lastTime, 0, MAX_FAILURE_INTERVAL_MILLIS);
+      return new ReadFailures(
+          path, position, firstTime, next.lastTime, unreadableMillis + addedMillis);
+    }
+  }
 
   private record Entry(String table, Chunk chunk) {}
 
@@ -82,7 +98,8 @@ public final class Scrubber {
     if (!isDue(tenant, startTimes.getOrDefault(tenant, tenant.incarnation()))) {
       return 0;
     }
-    Position position = readPosition(catalog);
+    Position storedPosition = readPosition(catalog);
+    Position position = storedPosition;
     if (position.backupId() == null) {
       if (!isDue(tenant, position.startTime())) {
         startTimes.put(tenant, position.startTime());
@@ -95,26 +112,23 @@ public final class Scrubber {
       readFailures.remove(tenant);
       return byteCount;
     } catch (UnreadableObjectException e) {
-      countReadFailure(catalog, e);
+      countReadFailure(catalog, storedPosition, e);
       throw e;
     }
   }
 
   /** Records an object as damaged once it has been unreadable for {@link #UNREADABLE_TIMEOUT}. */
-  private void countReadFailure(TenantRepository catalog, UnreadableObjectException failure)
+  private void countReadFailure(
+      TenantRepository catalog, Position position, UnreadableObjectException failure)
       throws IOException {
     String path = failure.getObjectName();
     long now = clock.millis();
     ReadFailures failures =
         readFailures.merge(
             catalog.getTenant(),
-            new ReadFailures(path, now, 1),
-            (earlier, latest) ->
-                earlier.path().equals(path)
-                    ? new ReadFailures(path, earlier.firstTime(), earlier.count() + 1)
-                    : latest);
-    if (failures.count() >= MIN_READ_ATTEMPT_COUNT
-        && now - failures.firstTime() >= UNREADABLE_TIMEOUT.toMillis()) {
+            new ReadFailures(path, position, now, now, 0),
+            ReadFailures::addFailure);
+    if (failures.unreadableMillis() >= UNREADABLE_TIMEOUT.toMillis()) {
       catalog.reportDamage(
           path, "no replica was readable since " + Instant.ofEpochMilli(failures.firstTime()));
       readFailures.remove(catalog.getTenant());

@@ -282,6 +282,30 @@ class ChunkSharingTest extends FullSimulationTestBase {
     assertThat(listStates(first)).containsExactly(Backup.State.COMPLETE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void shortOutagesOfAnObjectAreNoDamage(boolean hasOtherOwner) throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Backup full = simulation.runFull(catalog);
+    InstantSource clock = () -> Instant.ofEpochMilli(simulation.now);
+    Repository repository = new Repository(openStorageWithoutReplica(getFirstObject(full)), clock);
+    Scrubber scrubber = new Scrubber(repository, () -> new Settings(Map.of()), clock);
+    for (int outageCount = 0; outageCount < 2; outageCount++) {
+      simulation.now += 18 * 24 * HOUR;
+      for (int minute = 0; minute < (hasOtherOwner ? 50 : 10); minute++) {
+        assertThatThrownBy(() -> scrubber.runOnce(catalog.getTenant()))
+            .isInstanceOf(UnreadableObjectException.class);
+        simulation.now += HOUR / 60;
+      }
+      if (hasOtherOwner) {
+        runScrubSteps();
+      }
+    }
+
+    assertThat(listStates(full)).containsExactly(Backup.State.COMPLETE);
+  }
+
   /** Returns a storage whose reads of {@code object} fail as those of a lost HDFS block do. */
   private Storage openStorageWithoutReplica(Path object) throws IOException {
     ObjectStore files = simulation.repositoryStorage.objects();
