@@ -44,6 +44,9 @@ final class CurrentRows {
             .setReadType(Scan.ReadType.PREAD);
     for (RowHistory row : rows) {
       current.put(row.row(), new CurrentRow(new ArrayList<>(), new ArrayList<>()));
+      if (!row.isWritable()) {
+        continue;
+      }
       Get get = new Get(row.row()).readAllVersions();
       for (RowHistory.Column column : row.columns()) {
         if (currentSchema.findFamily(column.family()).isPresent() && !column.isOversized()) {

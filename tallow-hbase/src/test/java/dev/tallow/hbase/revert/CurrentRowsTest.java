@@ -48,6 +48,19 @@ class CurrentRowsTest {
     assertThat(rows.get(0).stored()).extracting(Cell::timestamp).containsExactly(1000L, 500L);
   }
 
+  @Test
+  void rowWithTheEmptyKeyIsNotRead() throws IOException {
+    var column =
+        new RowHistory.Column(NAME, NAME, List.of(), List.of(), List.of(), List.of(), false);
+    RowHistory row = new RowHistory(Cell.EMPTY, List.of(column), Map.of());
+    TableSchema schema =
+        TableSchema.ofFamily(
+            new TableSchema.Family(
+                NAME, 1, 0, Integer.MAX_VALUE, TableSchema.KeepDeleted.FALSE, false));
+
+    assertThat(CurrentRows.readRows(null, List.of(row), schema).get(0).visible()).isEmpty();
+  }
+
   private static ResultScanner createScanner(Result result) {
     return Reflection.newProxy(
         ResultScanner.class,

@@ -106,7 +106,7 @@ final class ColumnPlanner {
               stored.listCells(column.family(), column.qualifier()));
       ColumnPlanner planner =
           new ColumnPlanner(column, history.revertTags(), previousReverts, family, cells, bounds);
-      ColumnRevert plan = planner.planColumn().orElse(null);
+      ColumnRevert plan = planner.planColumn(history.isWritable()).orElse(null);
       if (plan == null) {
         continue;
       }
@@ -149,13 +149,14 @@ final class ColumnPlanner {
     return timestamp;
   }
 
-  private Optional<ColumnRevert> planColumn() {
+  private Optional<ColumnRevert> planColumn(boolean isRowWritable) {
     if (later.isReverted()
         || !bounds.laterDropTimes().get(ByteBuffer.wrap(family.name())).stream()
             .allMatch(later.undoneTimes()::contains)) {
       return Optional.empty();
     }
-    if (history.isOversized()
+    if (!isRowWritable
+        || history.isOversized()
         || listPuts(history.revertedLog(), later.undonePuts()).stream()
             .anyMatch(put -> isGreatestPut(put) && !hasVersion(history.earlier(), put))) {
       return Optional.of(createPlan(ColumnRevert.Outcome.UNWRITABLE, List.of(), Set.of()));

@@ -64,6 +64,11 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
     }
   }
 
+  /** Only a bulk load writes the empty row key; HBase's client can neither get nor change it. */
+  public boolean isWritable() {
+    return row.length > 0;
+  }
+
   /** Selects the changed columns; a drop or truncation has emptied {@code clearedFamilies}. */
   static RowHistory of(
       RowSlice slice,

@@ -70,6 +70,19 @@ class ColumnPlannerTest {
   }
 
   @Test
+  void columnOfTheEmptyRowKeyIsUnwritable() {
+    RowHistory loaded = createHistory(List.of(), List.of(createPut(60, 1)), List.of());
+    RowHistory history = new RowHistory(Cell.EMPTY, loaded.columns(), loaded.revertTags());
+
+    RowRevert plan = ColumnPlanner.planRow(history, RevertTarget.CurrentRow.EMPTY, SCHEMA, BOUNDS);
+
+    assertThat(plan.columns())
+        .extracting(ColumnRevert::outcome)
+        .containsExactly(ColumnRevert.Outcome.UNWRITABLE);
+    assertThat(plan.hasWrites()).isFalse();
+  }
+
+  @Test
   void laterDeleteThatTheLogLacksKeepsTheColumnEmpty() {
     Cell reverted = createTombstone(CellType.DELETE_COLUMN, 60);
 
