@@ -21,6 +21,8 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.protobuf.generated.RSGroupProtos;
+import org.apache.hadoop.hbase.regionserver.DefaultStoreEngine;
+import org.apache.hadoop.hbase.regionserver.compactions.ExploringCompactionPolicy;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.TableDescriptorChecker;
@@ -51,6 +53,10 @@ record SiteProbe(Connection connection) {
             .setColumnFamily(
                 ColumnFamilyDescriptorBuilder.newBuilder(Bytes.toBytes(LAST_FAMILY))
                     .setBlocksize(1)
+                    // Under the table's FIFO policy, an earlier check would fail for this family.
+                    .setConfiguration(
+                        DefaultStoreEngine.DEFAULT_COMPACTION_POLICY_CLASS_KEY,
+                        ExploringCompactionPolicy.class.getName())
                     .build())
             .build();
     try (Admin admin = connection.getAdmin()) {
