@@ -9,10 +9,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -92,6 +94,7 @@ final class BatchReverter {
       throws IOException {
     RevertTotals totals = previous;
     List<Integer> pending = IntStream.range(0, rowCount).boxed().toList();
+    Set<Integer> deferred = new HashSet<>();
     for (int attemptCount = 0; !pending.isEmpty(); attemptCount++) {
       if (attemptCount == MAX_WRITE_ATTEMPTS) {
         throw new IOException(
@@ -109,6 +112,8 @@ final class BatchReverter {
           return Optional.empty();
         }
       }
+      int earlierDeferredCount = deferred.size();
+      plans = deferConflicts(pending, plans, deferred);
       Iterator<Boolean> results =
           writer.writeRows(plans.stream().filter(this::needsWrite).toList()).iterator();
       Map<Integer, RowRevert> written = new TreeMap<>();
@@ -131,10 +136,37 @@ final class BatchReverter {
       }
       if (!written.isEmpty()) {
         checkWrites(written);
+      } else if (deferred.size() > earlierDeferredCount) {
+        applyState(logWait.waitForCurrentLog(spec));
       }
       pending = unfinished;
     }
     return Optional.of(totals);
+  }
+
+  /**
+   * Only the log tells another job's put from a client's. While such a job runs, each row's first
+   * plan with a conflict is therefore replaced by an empty, partial one, and its index is added to
+   * {@code deferred}.
+   */
+  private List<RowRevert> deferConflicts(
+      List<Integer> indexes, List<RowRevert> plans, Set<Integer> deferred) throws IOException {
+    if (plans.stream().noneMatch(BatchReverter::hasLaterWrite)
+        || !PreviousRevert.hasConcurrentJob(context.store(), spec, rows.getLogEnd())) {
+      return plans;
+    }
+    List<RowRevert> result = new ArrayList<>();
+    for (int index = 0; index < plans.size(); index++) {
+      RowRevert plan = plans.get(index);
+      boolean isDeferred = hasLaterWrite(plan) && deferred.add(indexes.get(index));
+      result.add(isDeferred ? new RowRevert(plan.row(), List.of(), List.of(), true) : plan);
+    }
+    return result;
+  }
+
+  private static boolean hasLaterWrite(RowRevert plan) {
+    return plan.columns().stream()
+        .anyMatch(column -> column.outcome() == ColumnRevert.Outcome.LATER_WRITE);
   }
 
   private RevertTotals addSlice(RevertTotals totals, RowRevert plan, int index) {

@@ -16,10 +16,12 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.remote.catalog.Collector;
 import dev.tallow.remote.catalog.Repository;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -37,6 +39,8 @@ class RevertRunnerTest {
   private static final byte[] ROW = {'r'};
 
   private final AtomicLong time = new AtomicLong(1_000_000);
+  private final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+  private Repository repository;
   private ScriptedSource source;
   private RevertStore store;
   private Reverts reverts;
@@ -46,9 +50,8 @@ class RevertRunnerTest {
 
   @BeforeEach
   void openRepository(@TempDir Path directory) throws IOException {
-    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
     Storage storage = Storages.open(new FileObjectStore(directory));
-    Repository repository = new Repository(storage, clock);
+    repository = new Repository(storage, clock);
     source = new ScriptedSource(storage, repository.open(ScriptedSource.TENANT), time);
     store = new RevertStore(storage, repository);
     var context =
@@ -356,6 +359,39 @@ class RevertRunnerTest {
 
     assertThat(runJob(second).state()).isEqualTo(RevertJob.State.COMPLETE);
     assertThat(runJob(first).totals().restoredCellCount()).isEqualTo(6);
+  }
+
+  @Test
+  void queuedJobCompletesAfterItsPinHasExpired() throws IOException {
+    RevertSpec first = submitJob(putLargeColumns(6), deleteRow());
+    RevertSpec second = submitJob(first.from(), first.to(), KeyRange.ALL, RevertSpec.Mode.DRY_RUN);
+    source.beforeWrite =
+        () -> {
+          runner.advanceJob(second.id());
+          time.addAndGet(Duration.ofDays(3).toMillis());
+          source.sealSegment();
+          assertThat(runner.advanceJob(second.id())).isFalse();
+          new Collector(repository, () -> new Settings(Map.of()), clock).runOnce(first.tenant());
+          assertThat(repository.open(first.tenant()).refresh().garbage().pins()).isEmpty();
+        };
+    assertThat(runner.advanceJob(first.id())).isFalse();
+
+    assertThat(runJob(second).state()).isEqualTo(RevertJob.State.COMPLETE);
+    assertThat(runJob(first).totals().restoredCellCount()).isEqualTo(6);
+  }
+
+  /** The other job planned its put before a client's later delete, and has yet to delete it. */
+  @Test
+  void unloggedPutOfAConcurrentJobIsNoConflict() throws IOException {
+    RevertSpec other = submitJob(putColumns(1), deleteRow());
+    Cell put = createCell(ROW, Ints.toByteArray(0), CellType.PUT, other.to());
+    var column = new ColumnRevert(put.family(), put.qualifier(), null, null, null, null, null);
+    Cell marker = other.toTag().createTombstone(ROW, column, 1);
+    deleteRow();
+    source.beforeRead = () -> source.writeCells(List.of(marker, put));
+
+    assertThat(runJob(submitJob(other.from(), other.to())).totals().conflictCount()).isZero();
+    assertThat(source.puts).isEmpty();
   }
 
   /** Writes values of 1 MiB, and returns a time after them. */

@@ -62,6 +62,9 @@ final class ScriptedSource implements RevertTarget {
   /** Runs once, as the next writer opens. */
   Hook beforeOpen = () -> {};
 
+  /** Runs once, before the next read of a revert. */
+  Hook beforeRead = () -> {};
+
   private int dropCount;
   private final Storage storage;
   private final TenantCatalog catalog;
@@ -162,6 +165,9 @@ final class ScriptedSource implements RevertTarget {
   @Override
   public List<CurrentRow> readRows(List<RowHistory> rows, TableSchema currentSchema)
       throws IOException {
+    Hook hook = beforeRead;
+    beforeRead = () -> {};
+    hook.runHook();
     if (rows.size() > maxReadRowCount) {
       throw new ThrottledException(SCHEMA.name(), new IOException("request count exceeded"));
     }
