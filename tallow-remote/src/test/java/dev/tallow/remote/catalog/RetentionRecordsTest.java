@@ -73,6 +73,27 @@ class RetentionRecordsTest {
   }
 
   @Test
+  void olderRepositoryExpiresNothingWhileTheMarkersAreUnreadable() throws IOException {
+    RepositoryFixture older = createCopy("older");
+    Repository server =
+        new Repository(
+            older.storage,
+            older.clock,
+            new HoldRecords(HoldRecords.Markers.NONE),
+            new RetentionRecords(
+                tenant -> {
+                  throw new IOException("the NameNode is down");
+                }));
+    Settings settings = new Settings(Map.of("policy.retention", "1s"));
+
+    assertThatThrownBy(() -> new Collector(server, () -> settings, older.clock).runOnce(TENANT))
+        .hasMessage("the NameNode is down");
+
+    assertThat(older.list("fulls")).hasSize(2);
+    assertThat(collectAndCountFulls(older, Map.of())).isEqualTo(1);
+  }
+
+  @Test
   void olderRepositoryRefusesAnExpiryWithinALaterMinimumRetention() throws IOException {
     collectAndCountFulls(createCopy("current"), Map.of("repository.minimum-retention", "90d"));
     Repository server = openServer(createCopy("older"));
