@@ -9,11 +9,14 @@ import org.jspecify.annotations.Nullable;
  * Divides the link among agents by granting credit for bytes. A token bucket enforces {@code
  * link.bandwidth}, and a {@link DeliveryWindow} follows the real link. Every server runs an
  * arbiter, and agents report to the same one among those they reach. Its state is only a few
- * hundred milliseconds of credit, so another arbiter takes over without a handover. Thread-safe.
+ * hundred milliseconds of credit, so another arbiter takes over without a handover. Arbiters that
+ * are active at once divide the budget through a {@link GrantRateExchange}. Thread-safe.
  */
 public final class LinkArbiter {
   /** Fulls get at least one byte in this many while log is waiting. */
   private static final int FULL_SHARE_DIVISOR = 50;
+
+  static final long PEER_RATE_LIFETIME_MILLIS = 3000;
 
   private static final long REPORT_LIFETIME_MILLIS = 2000;
   private static final long BURST_MILLIS = 100;
@@ -29,6 +32,9 @@ public final class LinkArbiter {
   private double tokens;
   private long refillTime;
   private long fullDeficit;
+  private long totalGrantedBytes;
+  private List<Long> peerRates = List.of();
+  private long peerRatesTime;
 
   /** Delivers an agent's cumulative credit in a lane. Must not block. */
   @FunctionalInterface
@@ -99,6 +105,25 @@ public final class LinkArbiter {
     senders.remove(sender);
   }
 
+  synchronized long getGrantedBytes() {
+    return totalGrantedBytes;
+  }
+
+  /** {@code rates} has the bytes per second of each other active arbiter. */
+  synchronized void setPeerRates(List<Long> rates) {
+    peerRates = rates;
+    peerRatesTime = clock.millis();
+  }
+
+  /** Returns what the other arbiters leave of {@code budget}, and at least an equal share. */
+  private long computeShare(long budget, long now) {
+    if (Math.abs(now - peerRatesTime) > PEER_RATE_LIFETIME_MILLIS) {
+      return budget;
+    }
+    long unusedRate = budget - peerRates.stream().mapToLong(Long::longValue).sum();
+    return Math.max(unusedRate, budget / (peerRates.size() + 1));
+  }
+
   /** Grants as much as the budget and the window allow. Call it about every 10 ms. */
   public synchronized void runOnce() {
     long now = clock.millis();
@@ -115,7 +140,7 @@ public final class LinkArbiter {
     long bandwidth = window.getPacingRate();
     long freeBytes = window.getBytes();
     for (Sender sender : senders) {
-      bandwidth = Math.min(bandwidth, sender.report.bandwidth());
+      bandwidth = Math.min(bandwidth, computeShare(sender.report.bandwidth(), now));
       freeBytes -= sender.getOutstandingBytes();
     }
     tokens += (double) bandwidth * Math.max(0, now - refillTime) / 1000;
@@ -140,6 +165,7 @@ public final class LinkArbiter {
   private void grant(Bid bid, long byteCount) {
     bid.sender().grantedBytes[bid.lane().ordinal()] += byteCount;
     tokens -= byteCount;
+    totalGrantedBytes += byteCount;
     fullDeficit += bid.lane() == Lane.LOG ? byteCount : -byteCount * (FULL_SHARE_DIVISOR - 1);
     senders.remove(bid.sender());
     senders.add(bid.sender());

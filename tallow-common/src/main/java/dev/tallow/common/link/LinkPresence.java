@@ -62,7 +62,7 @@ public record LinkPresence(long expiresAt, boolean connected) {
     return presences;
   }
 
-  private static String formatName(String process) {
+  static String formatName(String process) {
     return HexFormat.of().formatHex(process.getBytes(StandardCharsets.UTF_8));
   }
 }

@@ -1,8 +1,15 @@
 package dev.tallow.common.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.Ownership;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Comparator;
@@ -13,9 +20,9 @@ import java.util.PriorityQueue;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The arbiter and agents' queues in simulated time, over a first-in, first-out link. */
 class LinkArbiterTest {
@@ -36,6 +43,10 @@ class LinkArbiterTest {
   private final List<Agent> agents = List.of(new Agent(), new Agent(), new Agent());
   private final PriorityQueue<Delivery> deliveries =
       new PriorityQueue<>(Comparator.comparingDouble(Delivery::time));
+
+  private List<GrantRateExchange> exchanges = List.of();
+
+  private record Membership(String getSelf, List<String> getMembers) implements Ownership {}
 
   private record Delivery(double time, Runnable action) {}
 
@@ -153,6 +164,9 @@ class LinkArbiterTest {
       }
       arbiter.runOnce();
       otherServersArbiter.runOnce();
+      if (now % GrantRateExchange.INTERVAL.toMillis() == 0) {
+        exchanges.forEach(exchange -> assertDoesNotThrow(exchange::exchangeRates));
+      }
     }
     long endBytes = Stream.of(flows).mapToLong(flow -> flow.deliveredBytes).sum();
     return (double) (endBytes - startBytes) / seconds;
@@ -170,16 +184,40 @@ class LinkArbiterTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each server's arbiter grants the whole budget",
-      withExceptions = AssertionError.class)
-  void agentsThatReachDifferentServersShareTheBudget() {
-    agents.get(1).selectedArbiter = otherServersArbiter;
+  void agentsThatReachDifferentServersShareTheBudget(@TempDir Path directory) throws IOException {
+    selectSecondServer(directory);
     Flow first = new Flow(0, "a", TrafficClass.FULL, UNLIMITED);
     Flow second = new Flow(1, "b", TrafficClass.FULL, UNLIMITED);
     measureRate(10);
     double rate = measureRate(20, first, second);
     assertThat(rate).isBetween(0.98 * bandwidth, 1.01 * bandwidth);
+  }
+
+  @Test
+  void arbiterGetsWhatTheOtherOneLeaves(@TempDir Path directory) throws IOException {
+    selectSecondServer(directory);
+    Flow heavy = new Flow(0, "a", TrafficClass.FULL, UNLIMITED);
+    Flow light = new Flow(1, "b", TrafficClass.FULL, UNLIMITED);
+    light.windowBytes = MEGABYTE / 10;
+    measureRate(10);
+    assertThat(measureRate(20, heavy, light)).isBetween(0.98 * bandwidth, 1.01 * bandwidth);
+    assertThat(measureRate(5, heavy)).isGreaterThan(0.8 * bandwidth);
+
+    agents.get(1).paused = true;
+    measureRate(5);
+    assertThat(measureRate(5, heavy)).isGreaterThan(0.98 * bandwidth);
+  }
+
+  /** Makes the second agent report to another server, which shares the repository. */
+  private void selectSecondServer(Path directory) throws IOException {
+    agents.get(1).selectedArbiter = otherServersArbiter;
+    Storage repository = Storages.open(new FileObjectStore(directory));
+    List<String> servers = List.of("first", "second");
+    exchanges =
+        List.of(
+            new GrantRateExchange(arbiter, repository, new Membership("first", servers), clock),
+            new GrantRateExchange(
+                otherServersArbiter, repository, new Membership("second", servers), clock));
   }
 
   @Test

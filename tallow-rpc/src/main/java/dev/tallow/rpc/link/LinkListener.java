@@ -168,7 +168,7 @@ public final class LinkListener implements Closeable {
     return sessions.values().stream().anyMatch(session -> session.hasReceivedWithin(timeout));
   }
 
-  LinkArbiter getArbiter() {
+  public LinkArbiter getArbiter() {
     return arbiter;
   }
 

@@ -1,5 +1,6 @@
 package dev.tallow.server.link;
 
+import dev.tallow.common.link.GrantRateExchange;
 import dev.tallow.common.link.LinkPresence;
 import dev.tallow.common.store.BalancedOwnership;
 import dev.tallow.common.work.Placement;
@@ -48,6 +49,12 @@ public final class LinkServer implements Closeable {
             () ->
                 presence.publishPresence(
                     server.listener.hasActiveAgent(), context.clock().millis()));
+    GrantRateExchange exchange =
+        new GrantRateExchange(
+            server.listener.getArbiter(), context.storage(), ownership, context.clock());
+    context
+        .tasks()
+        .repeat("link-grants", () -> GrantRateExchange.INTERVAL, exchange::exchangeRates);
     return server;
   }
 
