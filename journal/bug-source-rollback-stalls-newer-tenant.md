@@ -1,7 +1,9 @@
-# After a rollback of the source's HDFS, a newer tenant stays stalled (open)
+# After a rollback of the source's HDFS, a newer tenant could not be removed
 
 - **Found by** a developer (a model), by reading, as the remainder of [an earlier fix](bug-source-rollback-undetected.md).
-- **Symptom.** A tenant that was created after the copy is `stalled` until it is restored or promoted, and `status` names both commands. `tenant remove` and `tenant erase` refuse it. Its backups and its standby stay intact.
+- **Symptom.** A tenant that was created after the copy stayed `stalled` unless it was restored or promoted. `tenant remove` and `tenant erase` refused it. Its backups and its standby stayed intact.
 - **Cause.** The source has no namespace, queue or id of the tenant, so nothing ships a gap or a drop for it.
-- **State.** No fix was built. An automatic drop would delete the standby, which is the tenant's only live copy, and the source looks the same when it is being rebuilt after a disaster. A gap without a drop would wait for a baseline for ever. So the operator must decide, and `tenant remove` would have to reach the servers for an id that the source lacks.
-- **Test.** `StatusMergerTest.tenantThatARollbackRemovedDoesNotStayStalled`, which is expected to fail. It shows the reported state; no test rolls back a cluster's HDFS.
+- **Fix.** If the agents do not know a tenant, `tenant remove` goes to a server. That confirms with the source that it has neither the namespace nor a queue, and ends the log with a `tenant_removed` gap (`LostTenants`). The tenant is then no longer `stalled`, keeps its backups and standby, and can be erased. `status` names the command.
+- **Why not automatically.** The source looks the same while it is rebuilt after a disaster. The tenant has lost its namespace, so `stalled` is the true report until an operator decides.
+- **Cost.** The servers answer one more route.
+- **Test.** `LostTenantsTest`, `SourceModeCheckTest.serverRemovesOnlyATenantWithoutAQueueOrNamespace` and `StatusMergerTest.lostTenantIsNotStalledAfterItsRemoval`. They replace an expected failure whose state was fixed.

@@ -2,6 +2,7 @@ package dev.tallow.cli;
 
 import dev.tallow.common.config.Units;
 import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.RecoveryViews;
 import dev.tallow.rpc.api.TenantChange;
 import java.io.IOException;
@@ -41,8 +42,7 @@ final class TenantCommand extends Subcommand {
         ApiClient.formatPath(
             "/v1/tenants/%s/%s?dry_run=%s",
             tenant, action.name().toLowerCase(Locale.ROOT), dryRun.isSet);
-    TenantChange change =
-        getSourceApi().post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, TenantChange.class);
+    TenantChange change = requestChange(path);
     String released = Units.formatSize(change.releasedBytes()) + " of unshipped log is discarded";
     String effect =
         switch (change.action()) {
@@ -53,6 +53,18 @@ final class TenantCommand extends Subcommand {
         };
     print(change, () -> dryRun.getPrefix() + "Tenant " + tenant + " " + effect + ".");
     return 0;
+  }
+
+  /** Only a server can remove a tenant of which the source has no record. */
+  private TenantChange requestChange(String path) throws IOException, InterruptedException {
+    try {
+      return getSourceApi().post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, TenantChange.class);
+    } catch (ApiException e) {
+      if (action != Action.REMOVE || e.getStatusCode() != ApiException.NOT_FOUND) {
+        throw e;
+      }
+      return getRemoteApi().post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, TenantChange.class);
+    }
   }
 
   private int eraseTenant() throws IOException, InterruptedException {

@@ -215,7 +215,9 @@ record TenantView(
     }
     if (isRemoved()) {
       return new Diagnosis(
-          State.PAUSED, "an operator removed the tenant; its log is not kept", resume);
+          State.PAUSED,
+          "an operator removed the tenant; its log is not kept",
+          unknownAtSource ? "tallow backup list " + name : resume);
     }
     if (source != null && source.loss() != null) {
       boolean isPaused = source.mode() == SpoolState.Mode.PAUSED;
@@ -319,7 +321,7 @@ record TenantView(
       return new Diagnosis(
           State.STALLED,
           "no new log has arrived, and the source has no record of the tenant",
-          "if the source has lost the namespace, run 'tallow restore %1$s --latest --site source --to-namespace %1$s --keep-ttl' or 'tallow standby promote %1$s'; otherwise check the agents"
+          "if the source has lost the namespace, run 'tallow restore %1$s --latest --site source --to-namespace %1$s --keep-ttl', 'tallow standby promote %1$s' or 'tallow tenant remove %1$s'; otherwise check the agents"
               .formatted(name));
     }
     LinkStatus.Backlog backlog = link.backlogs().get(name);

@@ -22,7 +22,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class StatusMergerTest {
   private static final long NOW = 100_000_000;
@@ -324,7 +323,7 @@ class StatusMergerTest {
               Status status =
                   merge(
                       newSource(true, newQueue("acme", null)),
-                      newCatalog("acme", RECENT, RECENT, standby, held));
+                      newCatalog("acme", RECENT, RECENT, standby, held, false));
 
               assertThat(status.tenants().get(0).state()).isEqualTo(expected);
               assertThat(status.tenants().get(0).cause()).contains("legal request");
@@ -407,17 +406,22 @@ class StatusMergerTest {
 
   private static RemoteTenant newCatalog(
       String name, long logEnd, long advancedAt, RemoteTenant.Standby standby) {
-    return newCatalog(name, logEnd, advancedAt, standby, Controls.NONE);
+    return newCatalog(name, logEnd, advancedAt, standby, Controls.NONE, false);
   }
 
   private static RemoteTenant newCatalog(
-      String name, long logEnd, long advancedAt, RemoteTenant.Standby standby, Controls controls) {
+      String name,
+      long logEnd,
+      long advancedAt,
+      RemoteTenant.Standby standby,
+      Controls controls,
+      boolean removed) {
     return new RemoteTenant(
         name + "@1",
         NOW,
         0,
         false,
-        false,
+        removed,
         new Window(1, logEnd),
         true,
         null,
@@ -482,14 +486,12 @@ class StatusMergerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing ends the log of a tenant that a rollback of the source has removed",
-      withExceptions = AssertionError.class)
-  void tenantThatARollbackRemovedDoesNotStayStalled() {
-    RemoteTenant older = newCatalog("older", RECENT, RECENT, null);
-    Status status =
-        merge(newSource(true, newQueue("older", null)), older, newCatalog("newer", OLD, OLD, null));
+  void lostTenantIsNotStalledAfterItsRemoval() {
+    RemoteTenant removed = newCatalog("newer", OLD, OLD, null, Controls.NONE, true);
 
-    assertThat(status.tenants()).extracting(Status.Tenant::state).doesNotContain(State.STALLED);
+    Status.Tenant tenant = merge(newSource(true), removed).tenants().get(0);
+
+    assertThat(tenant.state()).isEqualTo(State.PAUSED);
+    assertThat(tenant.nextStep()).isEqualTo("tallow backup list newer");
   }
 }

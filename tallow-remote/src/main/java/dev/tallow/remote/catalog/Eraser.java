@@ -50,7 +50,10 @@ public final class Eraser {
           "tenant %s is promoted; run 'tallow standby failback %1$s' first"
               .formatted(tenant.name()));
     }
-    if (controls.failover() == null && !state.dropped() && !repository.hasSuccessor(tenant)) {
+    if (controls.failover() == null
+        && !state.dropped()
+        && !LostTenants.isRemoved(state)
+        && !repository.hasSuccessor(tenant)) {
       throw new RefusedException(
           "tenant %s still has its namespace; drop it at the source, wait until 'tallow status %s' reports that, and repeat"
               .formatted(tenant, tenant.name()));

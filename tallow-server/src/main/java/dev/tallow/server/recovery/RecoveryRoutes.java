@@ -12,6 +12,7 @@ import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Eraser;
 import dev.tallow.remote.catalog.HoldRequest;
 import dev.tallow.remote.catalog.Holds;
+import dev.tallow.remote.catalog.LostTenants;
 import dev.tallow.remote.catalog.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.restore.DrillRunner;
@@ -21,6 +22,7 @@ import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.HttpSiteReader;
 import dev.tallow.rpc.api.RecoveryViews;
 import dev.tallow.rpc.api.Route;
+import dev.tallow.rpc.api.TenantChange;
 import dev.tallow.server.ServerContext;
 import java.io.IOException;
 import java.time.Instant;
@@ -31,7 +33,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import org.jspecify.annotations.Nullable;
 
-/** Failback, hold, erase and drill. These routes are for operators only. */
+/** Failback, hold, remove, erase and drill. These routes are for operators only. */
 record RecoveryRoutes(
     ServerContext context,
     Repository repository,
@@ -50,6 +52,7 @@ record RecoveryRoutes(
         Route.ofGet("/v1/hold", this::readHoldVersion, "tenant"),
         Route.ofPost("/v1/hold", this::holdTenants, "tenant", "reason", "version"),
         Route.ofPost("/v1/release", request -> setHold(request, null), "tenant", "version"),
+        Route.ofPost("/v1/tenants/{tenant}/remove", this::removeLostTenant, "dry_run"),
         Route.ofPost("/v1/tenants/{tenant}/erase", this::eraseTenant, "dry_run"),
         Route.ofPost("/v1/tenants/{tenant}/drill", this::startDrill),
         Route.ofGet(
@@ -171,6 +174,20 @@ record RecoveryRoutes(
     return IoFutures.callAll(
         tenants.stream().<Callable<T>>map(tenant -> () -> mapper.apply(tenant)).toList(),
         holdExecutor);
+  }
+
+  private TenantChange removeLostTenant(ApiRequest request)
+      throws IOException, InterruptedException {
+    TenantId tenant = requireTenant(repository, request);
+    StandbyControl.requireNoPendingPromotion(tenant, promotions.openCatalog(tenant).refresh());
+    var source = HttpSiteReader.ofSource(context.settings().get());
+    SourceModeCheck.requireUnknown(
+        tenant.name(),
+        source.readReport(tenant.name()),
+        List.of(source.client().get("/v1/source/namespaces", String[].class)));
+    boolean dryRun = request.isSet("dry_run");
+    LostTenants.removeTenant(repository, tenant, dryRun);
+    return new TenantChange(tenant.name(), TenantChange.Action.REMOVE, dryRun, 0);
   }
 
   private RecoveryViews.Erasure eraseTenant(ApiRequest request)

@@ -20,25 +20,29 @@ import org.junit.jupiter.params.provider.CsvSource;
 class SourceModeCheckTest {
   private static final String NAME = "acme";
 
-  private static void checkMode(Mode mode) throws InterruptedException {
+  private static SourceReport createReport(String name, Mode mode) {
     SourceTenant queue =
-        new SourceTenant(NAME, 0, 0, new TenantId(NAME, 1), mode, null, 0, null, 0, 0, 0);
+        new SourceTenant(name, 0, 0, new TenantId(name, 1), mode, null, 0, null, 0, 0, 0);
     LinkStatus link = new LinkStatus(true, 0, 0, Map.of(), Map.of(), null);
+    return new SourceReport(
+        0, null, 0, 0, 0, link, List.of(), List.of(), Map.of(), List.of(), List.of(queue));
+  }
+
+  private static void checkMode(Mode mode) throws InterruptedException {
     SourceModeCheck.requireActive(
-        NAME,
-        CompletableFuture.completedFuture(
-            new SourceReport(
-                0,
-                null,
-                0,
-                0,
-                0,
-                link,
-                List.of(),
-                List.of(),
-                Map.of(),
-                List.of(),
-                List.of(queue))));
+        NAME, CompletableFuture.completedFuture(createReport(NAME, mode)));
+  }
+
+  @Test
+  void serverRemovesOnlyATenantWithoutAQueueOrNamespace() {
+    SourceReport other = createReport("other", Mode.ACTIVE);
+    SourceModeCheck.requireUnknown(NAME, other, List.of("other"));
+
+    assertThatThrownBy(() -> SourceModeCheck.requireUnknown(NAME, other, List.of(NAME)))
+        .isInstanceOf(RefusedException.class);
+    assertThatThrownBy(
+            () -> SourceModeCheck.requireUnknown(NAME, createReport(NAME, Mode.PAUSED), List.of()))
+        .isInstanceOf(RefusedException.class);
   }
 
   @ParameterizedTest
