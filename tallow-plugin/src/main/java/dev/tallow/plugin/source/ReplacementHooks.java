@@ -7,17 +7,13 @@ import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessorEnvironment;
-import org.apache.hadoop.hbase.coprocessor.MasterObserver;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
-import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.quotas.GlobalQuotaSettings;
 import org.apache.hadoop.hbase.security.access.UserPermission;
 import org.jspecify.annotations.Nullable;
 
 /** The master's hooks that only call {@link ReplacementGuard}. {@link MasterHooks} has the rest. */
-interface ReplacementHooks extends MasterObserver {
-  MasterServices getMaster();
-
+interface ReplacementHooks extends UserQuotaHooks {
   @Override
   default void preCreateTable(
       ObserverContext<MasterCoprocessorEnvironment> context,

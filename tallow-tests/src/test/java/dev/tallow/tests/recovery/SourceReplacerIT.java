@@ -23,6 +23,9 @@ import dev.tallow.hbase.restore.SourceReplacer;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.wal.SourceFences;
 import dev.tallow.plugin.source.ClusterFlags;
+import dev.tallow.plugin.source.ControlDirectory;
+import dev.tallow.plugin.source.JournalFiles;
+import dev.tallow.plugin.source.JournalRecord;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.time.Duration;
@@ -210,5 +213,38 @@ class SourceReplacerIT {
 
       assertThat(admin.getQuota(new QuotaFilter().setNamespaceFilter("throttled"))).isEmpty();
     }
+  }
+
+  /** Capture reads a namespace's quotas for each definition in the journal. */
+  @Test
+  void removalOfAllQuotasOfAUserRedefinesTheNamespace() throws IOException {
+    String namespace = "unthrottled";
+    try (Admin admin = site.getConnection().getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create(namespace).build());
+      admin.setQuota(
+          QuotaSettingsFactory.throttleUser(
+              "ann", namespace, ThrottleType.REQUEST_NUMBER, 1, TimeUnit.MINUTES));
+      await().atMost(TIMEOUT).until(() -> countDefinitions(namespace) == 2);
+
+      admin.setQuota(QuotaSettingsFactory.unthrottleUser("ann"));
+
+      assertThat(admin.getQuota(new QuotaFilter().setUserFilter("ann"))).isEmpty();
+      await().atMost(TIMEOUT).until(() -> countDefinitions(namespace) == 3);
+    }
+  }
+
+  private long countDefinitions(String namespace) throws IOException {
+    JournalFiles journal =
+        new ControlDirectory(FIXTURE.getCluster().getSpoolUri(), site.getConfiguration())
+            .getJournal();
+    long definitionCount = 0;
+    for (long number : journal.listNumbers()) {
+      definitionCount +=
+          journal.findFile(number).orElseThrow().stream()
+              .filter(record -> record.kind() == JournalRecord.Kind.DEFINE_NAMESPACE)
+              .filter(record -> record.tenant().equals(namespace))
+              .count();
+    }
+    return definitionCount;
   }
 }
