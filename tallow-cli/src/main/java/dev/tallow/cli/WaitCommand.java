@@ -1,5 +1,7 @@
 package dev.tallow.cli;
 
+import com.google.common.collect.Comparators;
+import dev.tallow.common.link.BarrierRequests;
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.operations.status.RemoteTenant;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +47,11 @@ final class WaitCommand extends Subcommand {
   private String position = "does not exist yet";
   private boolean sealRequested;
 
+  /** The barrier that {@code --time now} waits for; null once it has {@link #barrierTime}. */
+  private @Nullable UUID barrierId;
+
+  private Instant barrierTime = Instant.EPOCH;
+
   enum ConsumerName {
     BACKUP,
     STANDBY
@@ -58,28 +66,57 @@ final class WaitCommand extends Subcommand {
         (consumer == ConsumerName.BACKUP ? "recovery point" : "sync point")
             + " of tenant "
             + tenant;
+    String timeText = spec.findOption("--time").originalStringValues().get(0);
+    barrierId = timeText.strip().equalsIgnoreCase("now") ? UUID.randomUUID() : null;
     Instant watermark;
     try (ProgressLine progress = new ProgressLine()) {
       watermark =
           new Poller(timeout)
               .poll(
                   () -> {
-                    Optional<Instant> current = lookup.findReport().map(this::findWatermark);
+                    Optional<RemoteTenant> report = lookup.findReport();
+                    Optional<Instant> current = report.map(this::findWatermark);
                     current.ifPresent(value -> position = "is " + Times.formatTime(value));
                     progress.update("the " + subject + " " + position);
-                    if (current.filter(time::isAfter).isPresent()) {
+                    if (report.isEmpty() || !pollBarrier(report.get())) {
+                      return Optional.empty();
+                    }
+                    if (current.filter(getRequiredTime()::isAfter).isPresent()) {
                       maybeRequestSeal();
                     }
-                    return current.filter(value -> !value.isBefore(time));
+                    return current.filter(value -> !value.isBefore(getRequiredTime()));
                   },
                   () ->
-                      "the %s %s and has not reached %s; run 'tallow explain %s'"
-                          .formatted(subject, position, Times.formatTime(time), tenant));
+                      "the %s %s and has not reached %s%s; run 'tallow explain %s'"
+                          .formatted(
+                              subject,
+                              position,
+                              Times.formatTime(getRequiredTime()),
+                              barrierId == null ? "" : " and a barrier that an agent confirmed",
+                              tenant));
     }
     print(
         new Result(tenant, consumer, time, watermark),
         () -> "The " + subject + " " + position + ".");
     return 0;
+  }
+
+  private Instant getRequiredTime() {
+    return Comparators.max(time, barrierTime);
+  }
+
+  /** Returns whether {@link #getRequiredTime} is final. A promoted copy has no log to capture. */
+  private boolean pollBarrier(RemoteTenant report) throws IOException, InterruptedException {
+    if (barrierId == null || report.controls().failover() != null) {
+      return true;
+    }
+    String path = ApiClient.formatPath("/v1/tenants/%s/barriers/%s", tenant, barrierId);
+    Long commitTime = getRemoteApi().get(path, BarrierRequests.Status.class).commitTime();
+    if (commitTime != null) {
+      barrierTime = Instant.ofEpochMilli(commitTime);
+      barrierId = null;
+    }
+    return commitTime != null;
   }
 
   /** Only shortens the wait, so a caller that may not make changes waits for the regular seal. */
@@ -102,7 +139,9 @@ final class WaitCommand extends Subcommand {
 
   private @Nullable Instant findWatermark(RemoteTenant report) {
     if (consumer == ConsumerName.BACKUP) {
-      if (report.backfill() != null && report.backfill().containsCut(time.toEpochMilli())) {
+      if (report.backfill() != null
+          && (report.backfill().containsCut(time.toEpochMilli())
+              || report.backfill().containsCut(getRequiredTime().toEpochMilli()))) {
         return Instant.ofEpochMilli(report.backfill().getWatermark());
       }
       return report.window() == null ? null : Instant.ofEpochMilli(report.window().to());

@@ -114,6 +114,7 @@ public final class Server {
     FullReceiver.start(context, handlers, seals);
     BackfillHandlers.register(repository, ownership, handlers);
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
+    handlers.register(ServerLink.POLL_BARRIERS, (poll, payload) -> seals.answerPoll(poll));
 
     BranchService.start(context, repository, standby, handlers, returnBudget);
     List<Route> recoveryRoutes =

@@ -6,7 +6,7 @@ import com.google.common.primitives.Ints;
 import com.google.common.primitives.Longs;
 import dev.tallow.agent.AgentContext;
 import dev.tallow.common.config.CaptureSettings;
-import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.link.BarrierRequests;
 import dev.tallow.common.work.Job;
 import dev.tallow.common.work.KeyedJob;
 import dev.tallow.common.work.TaskRunner;
@@ -18,6 +18,7 @@ import dev.tallow.source.capture.CaptureView;
 import dev.tallow.source.capture.FileHolds;
 import dev.tallow.source.capture.HoldCollector;
 import dev.tallow.source.capture.Progress;
+import dev.tallow.source.capture.RequestedBarriers;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
 import dev.tallow.source.capture.Shards;
@@ -31,10 +32,13 @@ import dev.tallow.source.sequence.ShardWorker;
 import dev.tallow.source.spool.BufferedSpool;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Runs this agent's share of WAL capture and sequencing. */
@@ -51,6 +55,7 @@ public final class CaptureService implements CaptureClock {
   private static final Duration HOLD_INTERVAL = Duration.ofSeconds(5);
   private static final int SEALER_THREADS = 16;
   private static final Duration SEAL_POLL_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration BARRIER_POLL_INTERVAL = Duration.ofMillis(250);
   private static final int ENCODER_THREADS =
       Ints.constrainToRange(Runtime.getRuntime().availableProcessors(), 2, 7);
 
@@ -250,25 +255,37 @@ public final class CaptureService implements CaptureClock {
   }
 
   /**
-   * Polls the servers for tenants whose log an operator waits for, and seals those it owns early.
+   * Polls the servers for tenants whose log an operator waits for. It runs the requested barriers
+   * of those that it owns, and seals them early.
    */
   public void startSealPolling(LinkClient link) {
+    RequestedBarriers barriers = new RequestedBarriers(this);
+    AtomicBoolean hasRequests = new AtomicBoolean();
     context
         .tasks()
         .repeat(
             "seal-poll",
-            () -> SEAL_POLL_INTERVAL,
-            () -> {
-              for (SealRequests.Tenants requested :
-                  link.broadcast(ServerLink.LIST_SEAL_REQUESTS, new SealRequests.Poll())) {
-                for (String tenant : requested.names()) {
-                  if (context.ownership().owns(tenant)) {
-                    sequencer.requestSeal(tenant);
-                    context.storage().notifications().wakeListeners(SEAL_REQUEST_TOPIC);
-                  }
-                }
-              }
-            });
+            () -> hasRequests.get() ? BARRIER_POLL_INTERVAL : SEAL_POLL_INTERVAL,
+            () -> hasRequests.set(pollServers(link, barriers)));
+  }
+
+  /** Returns whether a barrier is requested from this agent. */
+  private boolean pollServers(LinkClient link, RequestedBarriers barriers)
+      throws IOException, InterruptedException {
+    Set<BarrierRequests.Request> requests = new HashSet<>();
+    for (BarrierRequests.Pending pending :
+        link.broadcast(ServerLink.POLL_BARRIERS, barriers.pollResults())) {
+      requests.addAll(pending.requests());
+      for (String tenant : pending.sealTenants()) {
+        if (context.ownership().owns(tenant)) {
+          sequencer.requestSeal(tenant);
+          context.storage().notifications().wakeListeners(SEAL_REQUEST_TOPIC);
+        }
+      }
+    }
+    requests.removeIf(request -> !context.ownership().owns(request.tenant()));
+    barriers.setRequests(requests);
+    return !requests.isEmpty();
   }
 
   @Override

@@ -19,6 +19,8 @@ public final class SealRequests {
       Collections.newSetFromMap(
           CacheBuilder.newBuilder().expireAfterWrite(LIFETIME).<String, Boolean>build().asMap());
 
+  private final BarrierRequests barriers = new BarrierRequests();
+
   /** An agent's poll. */
   public record Poll() {}
 
@@ -27,6 +29,14 @@ public final class SealRequests {
 
   public void add(String tenant) {
     tenants.add(tenant);
+  }
+
+  public BarrierRequests getBarriers() {
+    return barriers;
+  }
+
+  public BarrierRequests.Pending answerPoll(BarrierRequests.Poll poll) {
+    return new BarrierRequests.Pending(listTenants().names(), barriers.exchangeResults(poll));
   }
 
   public Tenants listTenants() {

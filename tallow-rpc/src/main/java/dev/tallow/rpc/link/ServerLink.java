@@ -1,6 +1,7 @@
 package dev.tallow.rpc.link;
 
 import dev.tallow.common.link.AgentLinkReport;
+import dev.tallow.common.link.BarrierRequests;
 import dev.tallow.common.link.Lane;
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.model.Cell;
@@ -15,6 +16,10 @@ import java.util.Objects;
 
 /** The typed requests that a server handles. {@link AgentLink} is the other end. */
 public final class ServerLink implements LinkHandlers {
+  public static final RpcMethod<BarrierRequests.Poll, BarrierRequests.Pending> POLL_BARRIERS =
+      new RpcMethod<>("log.barrier", BarrierRequests.Poll.class, BarrierRequests.Pending.class);
+
+  /** Agents of release 0.3.0 call this instead of {@link #POLL_BARRIERS}. */
   public static final RpcMethod<SealRequests.Poll, SealRequests.Tenants> LIST_SEAL_REQUESTS =
       new RpcMethod<>("log.seal", SealRequests.Poll.class, SealRequests.Tenants.class);
 

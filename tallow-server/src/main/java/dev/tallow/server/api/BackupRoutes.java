@@ -6,6 +6,7 @@ import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.Units;
 import dev.tallow.common.crypto.SeedKey;
+import dev.tallow.common.link.BarrierRequests;
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
@@ -30,6 +31,8 @@ import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -55,6 +58,8 @@ record BackupRoutes(
             .withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/tenants/{tenant}/backups", this::startBackup, "timeout").withBody(),
         Route.ofPost("/v1/tenants/{tenant}/seal", this::requestSeal),
+        Route.ofGet("/v1/tenants/{tenant}/barriers/{id}", this::pollBarrier)
+            .withAccess(Route.Access.TENANT),
         Route.ofPost("/v1/tenants/{tenant}/verify", this::verifyTenant, "deep"),
         Route.ofPost("/v1/tenants/{tenant}/seed-key", this::getSeedKey)
             .withAccess(Route.Access.SOURCE_OPERATOR),
@@ -126,20 +131,27 @@ record BackupRoutes(
               .formatted(name, Instant.ofEpochMilli(state.logEnd()), clock.instant()));
     }
     CompletableFuture<Backup> incremental = new CompletableFuture<>();
-    pollLog(catalog, requestTime, timeout, incremental);
+    pollLog(catalog, BarrierRequests.Request.create(name), requestTime, timeout, incremental);
     return incremental;
   }
 
-  /** Completes {@code incremental} once the log reaches {@code time}. No thread waits meanwhile. */
+  /**
+   * Completes {@code incremental} once the log reaches {@code barrier} and {@code time}. No thread
+   * waits meanwhile.
+   */
   private void pollLog(
-      TenantCatalog catalog, long time, Duration timeout, CompletableFuture<Backup> incremental) {
+      TenantCatalog catalog,
+      BarrierRequests.Request barrier,
+      long time,
+      Duration timeout,
+      CompletableFuture<Backup> incremental) {
     try {
-      if (hasLogReached(catalog, time, timeout)) {
+      if (hasLogReached(catalog, barrier, time, timeout)) {
         incremental.complete(catalog.commitIncremental());
       } else {
         seals.add(catalog.getTenant().name());
         CompletableFuture.delayedExecutor(POLL_MILLIS, TimeUnit.MILLISECONDS, pollExecutor)
-            .execute(() -> pollLog(catalog, time, timeout, incremental));
+            .execute(() -> pollLog(catalog, barrier, time, timeout, incremental));
       }
     } catch (IOException | RuntimeException e) {
       incremental.completeExceptionally(e);
@@ -149,11 +161,14 @@ record BackupRoutes(
   /**
    * Throws {@link RefusedException} if the log cannot reach {@code time} within {@code timeout}.
    */
-  private boolean hasLogReached(TenantCatalog catalog, long time, Duration timeout)
+  private boolean hasLogReached(
+      TenantCatalog catalog, BarrierRequests.Request barrier, long time, Duration timeout)
       throws IOException {
     String name = catalog.getTenant().name();
     CatalogState state = catalog.refresh();
-    if (state.logEnd() >= time) {
+    OptionalLong barrierTime = seals.getBarriers().pollCommitTime(barrier);
+    long requiredTime = Math.max(time, barrierTime.orElse(0));
+    if (barrierTime.isPresent() && state.logEnd() >= requiredTime) {
       return true;
     }
     if (state.dropped()) {
@@ -166,7 +181,9 @@ record BackupRoutes(
               .formatted(
                   name,
                   Instant.ofEpochMilli(state.logEnd()),
-                  Instant.ofEpochMilli(time),
+                  state.logEnd() < requiredTime
+                      ? Instant.ofEpochMilli(requiredTime)
+                      : "a barrier that an agent confirmed",
                   Times.formatDuration(timeout.toMillis() / 1000.0)));
     }
     return false;
@@ -176,6 +193,13 @@ record BackupRoutes(
     String name = requireTenant(repository, request).name();
     seals.add(name);
     return new SealRequests.Tenants(List.of(name));
+  }
+
+  private BarrierRequests.Status pollBarrier(ApiRequest request) throws IOException {
+    String id = request.parseParameter("id", text -> UUID.fromString(text).toString(), "");
+    String name = requireTenant(repository, request).name();
+    OptionalLong time = seals.getBarriers().pollCommitTime(new BarrierRequests.Request(name, id));
+    return new BarrierRequests.Status(time.isPresent() ? time.getAsLong() : null);
   }
 
   private VerifyResult verifyTenant(ApiRequest request) throws IOException {

@@ -3,7 +3,10 @@ package dev.tallow.server.api;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.common.link.BarrierRequests;
 import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.model.FullManifest;
+import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.objectstore.FileObjectStore;
@@ -12,11 +15,15 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,15 +32,17 @@ class BackupRoutesTest {
   private static final TenantId TENANT = new TenantId("acme", 1);
   private static final InstantSource CLOCK = InstantSource.system();
 
+  private final SealRequests seals = new SealRequests();
+  private final BlockingQueue<Runnable> polls = new LinkedBlockingQueue<>();
+  private Storage storage;
   private Repository repository;
   private BackupRoutes routes;
 
   @BeforeEach
   void openRepository(@TempDir Path directory) throws IOException {
-    Storage storage = Storages.open(new FileObjectStore(directory));
+    storage = Storages.open(new FileObjectStore(directory));
     repository = new Repository(storage, CLOCK);
-    routes =
-        new BackupRoutes(repository, storage, null, new SealRequests(), null, CLOCK, Runnable::run);
+    routes = new BackupRoutes(repository, storage, null, seals, null, CLOCK, polls::add);
   }
 
   @Test
@@ -50,6 +59,42 @@ class BackupRoutesTest {
     repository.open(TENANT).appendSegments(List.of(Segment.ofIdle(0, logEnd)), 0);
 
     assertThatThrownBy(this::startIncremental).hasMessageContaining("after this server's time");
+  }
+
+  @Test
+  void incrementalWaitsForABarrierAlthoughTheLogHasPassedTheRequestTime() throws Exception {
+    TenantCatalog catalog = repository.open(TENANT);
+    long requestTime = CLOCK.millis();
+    long barrierTime = requestTime + 21_000;
+    // The source's clocks are 20 s ahead.
+    completeFull(catalog, requestTime + 20_000);
+
+    CompletableFuture<Backup> incremental =
+        routes.startIncremental(catalog, requestTime, Duration.ofHours(1));
+    assertThat(incremental).isNotDone();
+
+    List<BarrierRequests.Request> requests =
+        seals.answerPoll(new BarrierRequests.Poll(List.of())).requests();
+    assertThat(requests).extracting(BarrierRequests.Request::tenant).containsExactly("acme");
+    var result = new BarrierRequests.Result(requests.get(0), barrierTime);
+    assertThat(seals.answerPoll(new BarrierRequests.Poll(List.of(result))).requests()).isEmpty();
+    polls.take().run();
+    assertThat(incremental).isNotDone();
+
+    catalog.appendSegments(List.of(Segment.ofIdle(requestTime + 20_000, barrierTime)), 0);
+    polls.take().run();
+    assertThat(incremental.join().cut()).isEqualTo(barrierTime);
+  }
+
+  private void completeFull(TenantCatalog catalog, long cut) throws IOException {
+    catalog.appendSegments(List.of(Segment.ofIdle(0, 1)), 0);
+    String id = catalog.startFull(Backup.Reason.OPERATOR, false).id();
+    catalog.appendSegments(List.of(Segment.ofIdle(1, cut)), 0);
+    FullManifest manifest = new FullManifest(1, cut, NamespaceSettings.DEFAULT, List.of());
+    storage
+        .objects()
+        .create(catalog.getFullDirectory(id) + "/manifest", storage.documents().encode(manifest));
+    catalog.storeFull(id, new Backup.Stored("manifest", 1, cut), 1, 1);
   }
 
   private Backup startIncremental() throws IOException {

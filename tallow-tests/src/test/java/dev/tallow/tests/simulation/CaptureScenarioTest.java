@@ -19,8 +19,10 @@ import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Scripted histories of capture. The invariants are checked throughout each of them. */
 class CaptureScenarioTest {
@@ -125,6 +127,21 @@ class CaptureScenarioTest {
               () -> List.of("n1", "n2", "n3").forEach(name -> assertCurrent(simulation, name)));
           simulation.scheduler.schedule(299_000, () -> assertCurrent(simulation, "n0"));
         });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "commit times follow the RegionServers' clocks",
+      withExceptions = AssertionError.class)
+  void cutsAreExactIfOnlyTheClocksOfRegionServersAreWrong() {
+    Simulation.run(
+        Scenario.createFaultFree(1, 0, false).withTotalTicks(80),
+        simulation ->
+            simulation
+                .cluster
+                .unretiredServers
+                .values()
+                .forEach(server -> server.skewMillis = 900));
   }
 
   private static void assertCurrent(Simulation simulation, String name) {

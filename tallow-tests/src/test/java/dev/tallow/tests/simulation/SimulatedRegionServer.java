@@ -24,8 +24,9 @@ final class SimulatedRegionServer {
   /** Set for a journal, whose released entries return with an older copy of the spool. */
   boolean keepsEntries;
 
+  long skewMillis;
+
   private final Scheduler scheduler;
-  private final long skewMillis;
   private final List<WalEntry> durable = new ArrayList<>();
   private final List<Unsynced> unsynced = new ArrayList<>();
   private final List<WalSource.Loss> sampleLosses = new ArrayList<>();
