@@ -10,6 +10,12 @@ import org.jspecify.annotations.Nullable;
  */
 public record Gap(Cause cause, String message, @Nullable String id) {
 
+  /** The first segment of an id that a replaced spool has registered again. */
+  public static final Gap LOST_ID =
+      new Gap(
+          Cause.CAPTURE_LOSS,
+          "the spool was emptied or replaced by a copy without the tenant's id");
+
   /** The kinds of loss. */
   public enum Cause {
     /** Retained log reached a cap. */
@@ -42,6 +48,11 @@ public record Gap(Cause cause, String message, @Nullable String id) {
 
   public Gap(Cause cause, String message) {
     this(cause, message, null);
+  }
+
+  /** Whether both gaps are equal apart from their ids. */
+  public boolean hasSameReason(Gap other) {
+    return cause == other.cause && message.equals(other.message);
   }
 
   /**

@@ -72,11 +72,13 @@ final class ReceivedLog {
           logEnd == 0
               ? "the repository has none of the log and backups that it had confirmed"
               : "the repository lacks log that it had confirmed, so it was replaced by an older copy";
+      // A queue that still has LOST_ID has released no log of this id, so none was confirmed to it.
+      Gap gap =
+          nextGap != null && nextGap.hasSameReason(Gap.LOST_ID)
+              ? nextGap
+              : new Gap(Gap.Cause.REPOSITORY_LOSS, message);
       update.append(
-          Segment.ofGap(
-              logEnd,
-              sourceReleasedTo,
-              new Gap(Gap.Cause.REPOSITORY_LOSS, message).assignId(update.getTime(), logEnd)));
+          Segment.ofGap(logEnd, sourceReleasedTo, gap.assignId(update.getTime(), logEnd)));
       // The lost commits may have completed these fulls, and an id must never get a second cut.
       update.getState().listRunningFulls().stream()
           .filter(full -> full.cut() == null && full.started() < sourceReleasedTo)

@@ -335,7 +335,16 @@ public final class BatchCollector {
                 cause,
                 server == null ? "" : " because of " + server,
                 shards.getBudget().totalBytes());
-    abandon(state, largest, new Gap(Gap.Cause.CAP_BREACH, message));
+    boolean extendsLoss =
+        !isStalled(tenant, timeout)
+            && state.slices().stream()
+                .filter(slice -> slice.tenant().equals(tenant))
+                .map(Slice::lostRange)
+                .anyMatch(range -> range != null && range.gap().cause() == Gap.Cause.CAPTURE_LOSS);
+    abandon(
+        state,
+        largest,
+        new Gap(extendsLoss ? Gap.Cause.CAPTURE_LOSS : Gap.Cause.CAP_BREACH, message));
   }
 
   private void abandon(ShardState state, List<Slice> slices, Gap gap) throws IOException {

@@ -20,11 +20,6 @@ import org.jspecify.annotations.Nullable;
  * the namespace has a later id by then, the spool has lost the drop, and the queue gets one.
  */
 final class TenantIdentity {
-  private static final Gap LOST_ID =
-      new Gap(
-          Gap.Cause.CAPTURE_LOSS,
-          "the spool was emptied or replaced by a copy without the tenant's id");
-
   /** Other tenants' seals usually relieve a shard within this many polls. */
   private static final int MAX_PRESSURE_POLL_COUNT = 10;
 
@@ -131,7 +126,10 @@ final class TenantIdentity {
       return false;
     }
     // Without the plugin's counters, nothing else reports that the spool was emptied.
-    boolean lostLog = hasDrop || (caughtUp && queue.getState().lastIncarnation() == 0);
+    boolean wasEmptied = queue.getState().lastIncarnation() == 0;
+    // An older spool can have sealed the id's first log as its predecessor's.
+    boolean sealedAsPredecessor = queue.getState().sealedTo() > incarnation;
+    boolean lostLog = hasDrop || sealedAsPredecessor || (caughtUp && wasEmptied);
     boolean needsGap = exists ? lostLog && findIncarnation().orElse(0) == incarnation : caughtUp;
     if (!needsGap) {
       return true;
@@ -140,7 +138,7 @@ final class TenantIdentity {
         isFinal && exists && timeline.findDropTime(sealableTime, Long.MAX_VALUE).isEmpty()
             ? sealableTime
             : Math.max(time, timeline.getLastTime());
-    queue.registerWithGap(incarnation, LOST_ID, gapEnd, !exists);
+    queue.registerWithGap(incarnation, Gap.LOST_ID, gapEnd, !exists);
     return false;
   }
 

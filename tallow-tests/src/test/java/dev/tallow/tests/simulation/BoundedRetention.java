@@ -50,9 +50,7 @@ final class BoundedRetention extends Invariant {
             switch (gap.cause()) {
               case CAP_BREACH -> scheduler.scenario.tightCap();
               case CAPTURE_LOSS -> scheduler.scenario.losesWals() || simulation.spoolSwap.isDone();
-              case REPOSITORY_LOSS ->
-                  simulation.repositorySwap.isDone()
-                      || (segment.from() == 0 && followsRepeatedDrop(tenant));
+              case REPOSITORY_LOSS -> simulation.repositorySwap.isDone();
               // An older spool may list a part that was released since.
               case CORRUPTION ->
                   simulation.spoolSwap.isDone()
@@ -68,13 +66,6 @@ final class BoundedRetention extends Invariant {
             segment);
       }
     }
-  }
-
-  /** An older spool can release the first log of a tenant as its predecessor's. */
-  private boolean followsRepeatedDrop(TenantId tenant) throws IOException {
-    return simulation.spoolSwap.isDone()
-        && simulation.repository.listTenants().stream()
-            .anyMatch(other -> other.name().equals(tenant.name()) && other.compareTo(tenant) < 0);
   }
 
   private static boolean reportsGap(Event event, Segment gap) {

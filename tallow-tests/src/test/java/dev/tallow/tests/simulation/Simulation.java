@@ -200,6 +200,10 @@ final class Simulation {
     agentsDownUntil = Math.max(agentsDownUntil, scheduler.getTime() + millis);
   }
 
+  void stopLink(long millis) {
+    linkDownUntil = scheduler.getTime() + millis;
+  }
+
   boolean mayFallBehind(String namespace) {
     return onceExcluded.contains(namespace)
         && scheduler.getTime() < recoveryDeadlines.getOrDefault(namespace, Long.MAX_VALUE);
@@ -253,7 +257,7 @@ final class Simulation {
     } else if (kind < 4 && !processes.isEmpty()) {
       scheduler.drawElement(processes).partition(scheduler.drawMillis(8));
     } else if (kind >= 4 && scenario.hasFeature(Scenario.Feature.LINK_OUTAGES)) {
-      linkDownUntil = scheduler.getTime() + scheduler.drawFaultMillis(20);
+      stopLink(scheduler.drawFaultMillis(20));
       scheduler.count("link outage");
     }
   }

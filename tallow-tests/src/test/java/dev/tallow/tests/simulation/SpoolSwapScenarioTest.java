@@ -2,6 +2,7 @@ package dev.tallow.tests.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.work.TaskRunner;
@@ -181,6 +182,52 @@ class SpoolSwapScenarioTest {
                     });
               });
         });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unshippedFirstLogOfARecreatedNamespaceIsALossOfCapture(boolean repeatsDrops) {
+    Simulation.run(
+        SCENARIO.withTotalTicks(100),
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          SimulatedCluster cluster = simulation.cluster;
+          simulation.onceExcluded.addAll(cluster.listTenants());
+          cluster.repeatsDrops = repeatsDrops;
+          scheduler.schedule(14_000, () -> simulation.stopLink(20_000));
+          scheduler.schedule(15_000, simulation.spoolSwap::takeCopy);
+          scheduler.schedule(16_000, () -> cluster.recreateNamespace(TENANT));
+          scheduler.schedule(
+              30_000, () -> simulation.spoolSwap.swapStore(cluster::restoreServerRecords));
+          scheduler.schedule(
+              99_000,
+              () -> {
+                TenantId tenant = simulation.repository.findTenant(TENANT).orElseThrow();
+                assertThat(simulation.peekCatalog(tenant).events())
+                    .extracting(Event::type)
+                    .contains(Event.Type.CAPTURE_LOSS)
+                    .doesNotContain(Event.Type.REPOSITORY_LOSS);
+                assertMode(simulation, Mode.ACTIVE);
+              });
+        });
+  }
+
+  /** {@link BoundedRetention} refuses a breach, because the cap is not tight. */
+  @Test
+  void backlogThatFillsAShardAfterALossIsNoCapBreach() {
+    Map<String, Long> counts =
+        Simulation.run(
+            SCENARIO.withTotalTicks(100),
+            simulation -> {
+              Scheduler scheduler = simulation.scheduler;
+              SimulatedCluster cluster = simulation.cluster;
+              simulation.onceExcluded.addAll(cluster.listTenants());
+              scheduler.schedule(15_000, simulation.spoolSwap::takeCopy);
+              scheduler.schedule(20_000, () -> simulation.stopAgents(15_000));
+              scheduler.schedule(
+                  30_000, () -> simulation.spoolSwap.swapStore(cluster::restoreServerRecords));
+            });
+    assertThat(counts).containsKey("gap CAPTURE_LOSS");
   }
 
   @Test
