@@ -1,7 +1,9 @@
-# A WAL entry must fit an agent's heap (open)
+# A WAL entry that exceeded an agent's heap stalled every tenant
 
 - **Found by:** a developer (a model), as the remainder of [an earlier fix](bug-large-batches-exhaust-agent-heap.md).
-- **Symptom:** By reading, an agent runs out of memory on an entry that exceeds its heap, until it gets a larger one. [Sizing](../docs/sizing.md) has the formula.
+- **Symptom:** Each agent in turn ran out of memory on the entry, until it got a larger heap.
 - **Cause:** An entry is decoded whole, at about 200 bytes a cell and four times its size.
-- **Fix:** Not attempted. Capture would have to encode an entry in pieces, and still commit it atomically.
-- **Test:** None. The failure is an `OutOfMemoryError`, which could hit any test that shares the JVM. It needs an agent with its own heap size, and so another cluster, for which CI has no time left.
+- **Fix:** The parser discards the cells of an entry that needs over three quarters of the heap, and parses on to its end. Capture invalidates the entry's table, and a full of that table repairs it.
+- **Rejected:** Logging the entry in pieces. Its cells are sorted and deduplicated together, and a batch stores them in one frame that sealing decodes whole, so capture and sealing would both have to spill.
+- **Cost:** A gap in that table. With the default heap of 2 GiB, it takes one batch with millions of cells for one region.
+- **Test:** `LargeEntryTest.entryThatExceedsTheHeapIsALossOfItsTableAndTheNextOneIsRead`, which lowers the limit instead of the heap.

@@ -38,6 +38,11 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
   /** An entry whose decoded cells exceed this needs admission. */
   private static final int LARGE_ENTRY_BYTES = 4 << 20;
 
+  /** The heap that capturing and sealing need for each cell of an entry, and for each byte. */
+  private static final int HEAP_BYTES_PER_CELL = 200;
+
+  private static final int HEAP_BYTES_PER_CELL_BYTE = 4;
+
   /** The codecs whose framing is known. Any other one decodes its cells unchecked. */
   private static final Set<String> KNOWN_CODECS =
       Set.of(WALCellCodec.class.getName(), SecureWALCellCodec.class.getName(), PhoenixCells.CODEC);
@@ -52,6 +57,10 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
 
   /** Stands for a cell that HBase's writer accepts and its parser refuses. It has no valid type. */
   private static final KeyValue REFUSED_CELL = new KeyValue(new byte[1], new byte[1], new byte[0]);
+
+  /** Stands for all cells of an entry that would exhaust the heap. */
+  private static final KeyValue OVERSIZED_CELLS =
+      new KeyValue(new byte[1], new byte[1], new byte[0]);
 
   /**
    * The parser checks these fields last, once it has consumed the cell and checked its lengths. It
@@ -89,6 +98,12 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
     return parseEntry(admission);
   }
 
+  /** Whether {@link #readEntry} has discarded the cells of {@code edit} for lack of heap. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isOversized(WALEdit edit) {
+    return edit.size() == 1 && edit.getCells().get(0) == OVERSIZED_CELLS;
+  }
+
   /** Discards the entry's cells if {@code admission} is null. */
   private WAL.@Nullable Entry parseEntry(WalSource.@Nullable Admission admission)
       throws IOException {
@@ -110,17 +125,25 @@ final class BoundedWalParser extends AbstractProtobufWALReader {
     WAL.Entry entry = new WAL.Entry(convertKey(message), new WALEdit());
     try {
       long heapBytes = 0;
+      long maxBytes = admission == null ? 0 : admission.getMaxEntryHeapBytes();
+      long requiredBytes = (long) HEAP_BYTES_PER_CELL * cellCount;
       for (int index = 0; index < cellCount; index++) {
         if (!cellDecoder.advance()) {
           return null;
         }
-        if (admission != null) {
+        requiredBytes +=
+            (long) HEAP_BYTES_PER_CELL_BYTE * cellDecoder.current().getSerializedSize();
+        if (admission != null && requiredBytes <= maxBytes) {
           entry.getEdit().getCells().add(cellDecoder.current());
           heapBytes += cellDecoder.current().heapSize();
           if (heapBytes > LARGE_ENTRY_BYTES && !admission.admitLargeEntry()) {
             throw new DeferredEntryException();
           }
         }
+      }
+      if (admission != null && requiredBytes > maxBytes) {
+        entry.getEdit().getCells().clear();
+        entry.getEdit().getCells().add(OVERSIZED_CELLS);
       }
       return entry;
     } catch (IOException | RuntimeException e) {

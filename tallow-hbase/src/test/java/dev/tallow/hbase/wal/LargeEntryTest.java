@@ -43,6 +43,39 @@ class LargeEntryTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"PLAIN, 60000, 1", "COMPRESSED, 60000, 1", "ENCRYPTED, 3, 2000000"})
+  void entryThatExceedsTheHeapIsALossOfItsTableAndTheNextOneIsRead(
+      LocalWal.Encoding encoding, int cellCount, int valueBytes) throws IOException {
+    LocalWal wal = new LocalWal(directory, encoding);
+    List<Long> ends = wal.writeEntries(2, cellCount, valueBytes);
+    WalPosition end = new WalPosition(LocalWal.FILE.toString(), ends.get(1));
+    WalSource.Admission smallHeap =
+        new WalSource.Admission() {
+          @Override
+          public boolean admitLargeEntry() {
+            return true;
+          }
+
+          @Override
+          public long getMaxEntryHeapBytes() {
+            return 15_000_000;
+          }
+        };
+
+    try (StreamReader reader = openReader(wal)) {
+      WalSource.Read oversized = reader.read(WalPosition.START, end, new ReadLimit(1, smallHeap));
+      assertThat(oversized.entries()).isEmpty();
+      assertThat(oversized.next().offset()).isEqualTo(ends.get(0));
+      assertThat(oversized.losses()).singleElement().asString().contains("the agent's heap");
+      assertThat(oversized.losses().get(0).table()).isNotNull();
+
+      assertThat(reader.read(oversized.next(), end, 1).entries())
+          .extracting(entry -> ((WalEntry.Cells) entry.payload()).cells().size())
+          .containsExactly(cellCount);
+    }
+  }
+
   @Test
   void smallEntriesNeedNoAdmission() throws IOException {
     LocalWal wal = new LocalWal(directory, LocalWal.Encoding.PLAIN);

@@ -148,6 +148,11 @@ public interface WalSource {
 
     /** Returns whether the read may decode entries of several megabytes. It may block. */
     boolean admitLargeEntry();
+
+    /** Returns the most heap that one entry may need. A larger one is a loss of its table. */
+    default long getMaxEntryHeapBytes() {
+      return Runtime.getRuntime().maxMemory() / 4 * 3;
+    }
   }
 
   /**
