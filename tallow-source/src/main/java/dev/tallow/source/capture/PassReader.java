@@ -158,8 +158,7 @@ final class PassReader {
     // A compressed WAL, or a large last entry, can yield more than a batch holds.
     long limit = maxBytes;
     while (true) {
-      StreamRead read =
-          previous == null ? new StreamRead(base, stream, latestTime) : new StreamRead(previous);
+      StreamRead read = startRead(stream, previous);
       try (LargeEntryBudget.Lease lease = batches.openLease()) {
         appendEntries(stream, read, limit, lastTime, lease);
         read.compress();
@@ -172,8 +171,37 @@ final class PassReader {
           return read;
         }
         limit = slow ? 1 : Math.max(1, limit / 8);
+        if (slow) {
+          // One entry per round would decode the large entry again for each entry before it.
+          StreamRead prefix = startRead(stream, previous);
+          if (appendSmallEntries(stream, prefix)
+              && prefix.getStoredBytes() <= budget.getPinnedBytes()) {
+            return prefix;
+          }
+        }
       }
     }
+  }
+
+  private StreamRead startRead(StreamId stream, @Nullable StreamRead previous) {
+    return previous == null ? new StreamRead(base, stream, latestTime) : new StreamRead(previous);
+  }
+
+  /**
+   * Ends {@code read} before the stream's next large entry, and returns whether it has advanced.
+   */
+  private boolean appendSmallEntries(StreamId stream, StreamRead read) throws IOException {
+    WalPosition from = read.getPosition();
+    read.append(
+        source.read(
+            stream.server(),
+            stream.stream(),
+            from,
+            getEnd(stream),
+            SOURCE_READ_BYTES,
+            () -> false));
+    read.compress();
+    return !read.getPosition().equals(from);
   }
 
   private void appendEntries(
