@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
@@ -50,7 +51,8 @@ final class SplitParentFiles {
     if (files.isEmpty() || new ClusterFlags(configuration).isDisabled()) {
       return;
     }
-    Set<String> neededNames = listSnapshotFileNames();
+    Set<String> neededNames =
+        listSnapshotFileNames(files.stream().map(Path::getName).collect(Collectors.toSet()));
     neededNames.addAll(ControlDirectory.open(configuration).listHeldStoreFiles());
     for (Path file : files) {
       Path family = file.getParent();
@@ -83,12 +85,20 @@ final class SplitParentFiles {
     return files;
   }
 
-  private Set<String> listSnapshotFileNames() throws IOException {
+  /** A snapshot of a clone links to this table's files, also after the clone is dropped. */
+  private Set<String> listSnapshotFileNames(Set<String> candidates) throws IOException {
     Set<String> names = new HashSet<>();
     for (SnapshotDescription snapshot : master.getSnapshotManager().getCompletedSnapshots()) {
-      if (TableName.valueOf(snapshot.getTable()).equals(table)) {
-        Path directory = SnapshotDescriptionUtils.getCompletedSnapshotDir(snapshot, root);
-        names.addAll(SnapshotReferenceUtil.getHFileNames(configuration, fileSystem, directory));
+      Path directory = SnapshotDescriptionUtils.getCompletedSnapshotDir(snapshot, root);
+      try {
+        SnapshotReferenceUtil.getHFileNames(configuration, fileSystem, directory).stream()
+            .filter(candidates::contains)
+            .forEach(names::add);
+      } catch (IOException e) {
+        // An unreadable snapshot may need any file, unless it was just deleted.
+        if (fileSystem.exists(directory)) {
+          names.addAll(candidates);
+        }
       }
     }
     return names;

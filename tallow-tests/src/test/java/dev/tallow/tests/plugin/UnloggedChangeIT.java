@@ -25,6 +25,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -198,7 +200,7 @@ class UnloggedChangeIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"snapshot", "clone", "load"})
+  @ValueSource(strings = {"snapshot", "clone", "load", "indirect"})
   void truncationKeepsTheFilesOfASplitParent(String reader) throws Exception {
     String tenant = "parent_" + reader;
     TableName table = rig.createTenant(tenant, 1);
@@ -232,6 +234,9 @@ class UnloggedChangeIT {
     }
 
     try {
+      if (reader.equals("indirect")) {
+        leaveOnlyASnapshotOfAClone(tenant, clone);
+      }
       rig.admin.disableTable(table);
       rig.admin.truncateTable(table, /* preserveSplits= */ reader.equals("clone"));
 
@@ -250,7 +255,7 @@ class UnloggedChangeIT {
           .hasSize(1);
       rig.probe.catchUp();
       assertThat(rig.probe.listLosses(tenant)).isEmpty();
-      if (reader.equals("snapshot")) {
+      if (reader.equals("snapshot") || reader.equals("indirect")) {
         rig.admin.cloneSnapshot(tenant, clone);
       } else if (reader.equals("clone")) {
         rig.admin.enableTable(clone);
@@ -263,6 +268,24 @@ class UnloggedChangeIT {
       }
     } finally {
       rig.admin.deleteSnapshots(Pattern.compile(tenant));
+    }
+  }
+
+  /** Replaces the snapshot {@code tenant} by one of {@code clone}, and drops that table. */
+  private void leaveOnlyASnapshotOfAClone(String tenant, TableName clone) throws IOException {
+    rig.admin.cloneSnapshot(tenant, clone);
+    rig.admin.deleteSnapshot(tenant);
+    rig.admin.disableTable(clone);
+    rig.admin.snapshot(tenant, clone);
+    rig.admin.deleteTable(clone);
+    // HBase's cleaner deletes the back references of a dropped clone at its next run.
+    Configuration configuration = rig.site.getConfiguration();
+    var links =
+        new org.apache.hadoop.fs.Path(
+            CommonFSUtils.getRootDir(configuration), "archive/data/" + tenant + "/t/*/f/.links-*");
+    FileSystem fileSystem = links.getFileSystem(configuration);
+    for (FileStatus directory : fileSystem.globStatus(links)) {
+      fileSystem.delete(directory.getPath(), true);
     }
   }
 
