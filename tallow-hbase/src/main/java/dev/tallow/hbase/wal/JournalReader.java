@@ -10,6 +10,7 @@ import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.DamagedRecordException;
 import dev.tallow.plugin.source.JournalFiles;
 import dev.tallow.plugin.source.JournalRecord;
+import dev.tallow.source.capture.OmittedDefinitions;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
@@ -161,12 +162,19 @@ final class JournalReader {
     String table = record.table();
     return switch (record.kind()) {
       case DEFINE_NAMESPACE ->
-          List.of(new Operation.DefineNamespace(readSettings(record, number, end)));
+          List.of(
+              record.isOmitted()
+                  ? OmittedDefinitions.createPlaceholder(table)
+                  : new Operation.DefineNamespace(readSettings(record, number, end)));
       case START_MASTER ->
           List.of(new Operation.StartMaster(Bytes.toLong(record.arguments().get(0))));
       case DROP_NAMESPACE -> List.of(new Operation.DropNamespace());
       case CREATE_TABLE -> List.of(convertCreation(record));
-      case ALTER_TABLE, RAISE_LIMITS -> List.of(convertSchema(record, Operation.AlterTable::new));
+      case ALTER_TABLE, RAISE_LIMITS ->
+          List.of(
+              record.isOmitted()
+                  ? OmittedDefinitions.createAlterPlaceholder(table)
+                  : convertSchema(record, Operation.AlterTable::new));
       case ENABLE_TABLE -> List.of(new Operation.SetTableEnabled(table, true));
       case DISABLE_TABLE -> List.of(new Operation.SetTableEnabled(table, false));
       // A full that listed tables in mid-truncate lacks this one, so it is also defined again.
@@ -209,6 +217,9 @@ final class JournalReader {
   }
 
   private static Operation convertCreation(JournalRecord record) {
+    if (record.isOmitted()) {
+      return OmittedDefinitions.createPlaceholder(record.table());
+    }
     List<byte[]> splitKeys = record.arguments().stream().skip(1).toList();
     return convertSchema(record, schema -> new Operation.CreateTable(schema, splitKeys));
   }

@@ -8,6 +8,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.plugin.source.JournalRecord;
 import dev.tallow.plugin.source.PluginRecords;
+import dev.tallow.source.capture.OmittedDefinitions;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
@@ -52,6 +53,23 @@ class JournalReaderTest {
     assertThat(read.losses()).isEmpty();
     assertThat(read.entries())
         .extracting(entry -> ((WalEntry.Change) entry.payload()).operation())
+        .hasExactlyElementsOfTypes(
+            Operation.AlterTable.class,
+            Operation.InvalidateTable.class,
+            Operation.InvalidateTable.class);
+  }
+
+  @Test
+  void omittedDefinitionsBecomePlaceholders() throws IOException {
+    appendRecord(JournalRecord.Kind.ALTER_TABLE, "a", new byte[0]);
+    appendRecord(JournalRecord.Kind.CREATE_TABLE, "a", new byte[0]);
+    appendRecord(JournalRecord.Kind.DEFINE_NAMESPACE, "a", new byte[0]);
+
+    assertThat(
+            readJournal(new JournalReader(cluster, namespace -> NamespaceSettings.DEFAULT))
+                .entries())
+        .map(entry -> ((WalEntry.Change) entry.payload()).operation())
+        .allMatch(OmittedDefinitions::isPlaceholder)
         .hasExactlyElementsOfTypes(
             Operation.AlterTable.class,
             Operation.InvalidateTable.class,

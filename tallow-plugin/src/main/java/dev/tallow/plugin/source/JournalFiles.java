@@ -26,6 +26,10 @@ public final class JournalFiles {
     return records.listNames("journal").stream().map(Long::valueOf).toList();
   }
 
+  long measureBytes() throws IOException {
+    return records.measureBytes("journal");
+  }
+
   /** Returns false if the file exists. */
   boolean createFile(long number, List<JournalRecord> content) throws IOException {
     return records.createRecord(

@@ -3,6 +3,7 @@ package dev.tallow.plugin.source;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.hbase.util.Bytes;
 
@@ -59,6 +60,37 @@ public record JournalRecord(
   static JournalRecord createMasterStart(String tenant) {
     byte[] startTime = Bytes.toBytes(System.currentTimeMillis());
     return new JournalRecord(Kind.START_MASTER, tenant, "", 0, 0, List.of(startTime));
+  }
+
+  /** Whether the journal had no space for this definition. Its first argument is then empty. */
+  public boolean isOmitted() {
+    return kind == Kind.DEFINE_NAMESPACE
+        ? arguments.size() == 1
+        : isDefinition() && !arguments.isEmpty() && arguments.get(0).length == 0;
+  }
+
+  /** Returns the size of the descriptor and split keys, or of the properties; otherwise zero. */
+  long sumDefinitionBytes() {
+    return isDefinition() && !isOmitted()
+        ? arguments.stream().mapToLong(argument -> argument.length).sum()
+        : 0;
+  }
+
+  /** Keeps the generations, which order the operation among the table's regions. */
+  JournalRecord omitDefinition() {
+    List<byte[]> retained = new ArrayList<>();
+    retained.add(new byte[0]);
+    if (kind == Kind.ALTER_TABLE || kind == Kind.RAISE_LIMITS) {
+      retained.addAll(arguments.subList(1, arguments.size()));
+    }
+    return new JournalRecord(kind, tenant, table, generation, time, retained);
+  }
+
+  private boolean isDefinition() {
+    return switch (kind) {
+      case DEFINE_NAMESPACE, CREATE_TABLE, ALTER_TABLE, RAISE_LIMITS, TRUNCATE_TABLE -> true;
+      default -> false;
+    };
   }
 
   void write(DataOutputStream output) throws IOException {

@@ -34,6 +34,22 @@ final class JournalWriter {
     return durable;
   }
 
+  /** Skips {@code write} on a full spool, where a backlog would make region openings gaps. */
+  void writeUnlessFull(RecordWriter.Write write) {
+    write(
+        control -> {
+          try {
+            write.run(control);
+          } catch (IOException e) {
+            if (!RecordWriter.isQuotaExceeded(e)) {
+              throw e;
+            }
+            LoggerFactory.getLogger(JournalWriter.class)
+                .warn("Tallow skips an optional record of {}, because the spool is full", process);
+          }
+        });
+  }
+
   /** Records a loss for each former master with either kind of flag, and clears its flags. */
   void reportBackloggedPredecessors(ClusterFlags hdfsFlags, LossRecorder recorder)
       throws IOException {

@@ -49,8 +49,10 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
   private final MasterServices master;
   private @Nullable MasterJournal journal;
 
-  MasterHooks(MasterServices master) {
+  /** A null {@code journal} is opened on first use. */
+  MasterHooks(MasterServices master, @Nullable MasterJournal journal) {
     this.master = master;
+    this.journal = journal;
   }
 
   @Override
@@ -111,12 +113,9 @@ final class MasterHooks extends RegionBoundaryHooks implements ReplacementHooks 
   @Override
   public void postDeleteNamespace(
       ObserverContext<MasterCoprocessorEnvironment> context, String namespace) {
-    runHook(
-        namespace,
-        () -> {
-          waitForDirectory(() -> !hasDirectory(namespace));
-          getJournal().dropNamespace(namespace);
-        });
+    // The drop proceeds even if the directory cannot be read, and the journal retries its write.
+    Hook.runGuarded(() -> waitForDirectory(() -> !hasDirectory(namespace)), cause -> {});
+    runHook(namespace, () -> getJournal().dropNamespace(namespace));
   }
 
   @Override

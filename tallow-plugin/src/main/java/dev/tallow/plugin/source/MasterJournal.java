@@ -46,6 +46,7 @@ final class MasterJournal {
   /** The generations of each intent that this master began; a recovered intent's are not known. */
   private final Map<DdlIntent, List<Long>> generations = new HashMap<>();
 
+  private final JournalLimit limit;
   private long lastNumber;
 
   // HBase has no other accessor of the local region. PluginLinkage checks that this one exists.
@@ -60,6 +61,7 @@ final class MasterJournal {
   MasterJournal(MasterServices master, BacklogFlags backlogFlags, long namespaceVersion)
       throws IOException {
     this.master = master;
+    this.limit = new JournalLimit(master.getConfiguration());
     this.staleRegions = new StaleRegions(master);
     String process = PROCESS_PREFIX + master.getServerName();
     this.fence = new MasterFence(master.getConfiguration(), master.getServerName());
@@ -103,6 +105,12 @@ final class MasterJournal {
   void append(Kind kind, TableName table, byte[]... arguments) {
     JournalRecord record = createRecord(kind, table, 0, List.of(arguments));
     journal.write(control -> appendFile(control.getJournal(), List.of(record)));
+  }
+
+  /** As {@link #append}, for a record that no row depends on. A full spool drops it. */
+  void appendOptional(Kind kind, TableName table, byte[]... arguments) {
+    JournalRecord record = createRecord(kind, table, 0, List.of(arguments));
+    journal.writeUnlessFull(control -> appendFile(control.getJournal(), List.of(record)));
   }
 
   /** Records an operation under an intent, without replacing the table's regions. */
@@ -461,7 +469,8 @@ final class MasterJournal {
   }
 
   private void appendFile(JournalFiles files, List<JournalRecord> records) throws IOException {
-    while (!files.createFile(lastNumber + 1, records)) {
+    List<JournalRecord> content = limit.omitExcess(files, records);
+    while (!files.createFile(lastNumber + 1, content)) {
       lastNumber++;
     }
     lastNumber++;

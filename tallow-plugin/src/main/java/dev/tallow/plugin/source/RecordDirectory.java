@@ -94,6 +94,15 @@ final class RecordDirectory {
     return names;
   }
 
+  /** Returns the total length of the files in a subdirectory, which may be absent. */
+  long measureBytes(String directory) throws IOException {
+    try {
+      return fileSystem.getContentSummary(resolve(directory)).getLength();
+    } catch (FileNotFoundException e) {
+      return 0;
+    }
+  }
+
   boolean exists(String name) throws IOException {
     return fileSystem.exists(resolve(name));
   }

@@ -300,7 +300,7 @@ final class RecordWriter {
     }
   }
 
-  private static boolean isQuotaExceeded(Throwable failure) {
+  static boolean isQuotaExceeded(Throwable failure) {
     Throwable cause =
         failure instanceof RemoteException remote ? remote.unwrapRemoteException() : failure;
     return cause instanceof QuotaExceededException;

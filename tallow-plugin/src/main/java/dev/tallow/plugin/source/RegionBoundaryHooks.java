@@ -30,7 +30,7 @@ abstract class RegionBoundaryHooks implements MasterObserver {
       Hook.runGuarded(
           () ->
               getJournal()
-                  .append(
+                  .appendOptional(
                       Kind.DEFINE_REGION,
                       region.getTable(),
                       region.getStartKey(),

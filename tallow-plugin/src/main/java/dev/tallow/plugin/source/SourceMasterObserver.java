@@ -26,7 +26,7 @@ public final class SourceMasterObserver implements MasterCoprocessor {
           MasterServices master = ((HasMasterServices) environment).getMasterServices();
           services = master;
           if (PluginLinkage.findSourceFault().isEmpty()) {
-            MasterHooks created = new MasterHooks(master);
+            MasterHooks created = new MasterHooks(master, null);
             hooks = created;
             // The journal's counter is the evidence that this master has the plugin.
             created.getJournal();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.base.Throwables;
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import dev.tallow.plugin.PluginSettings;
@@ -22,6 +23,8 @@ import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.RegionInfoBuilder;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.master.region.MasterRegion;
 import org.apache.hadoop.hbase.master.region.MasterRegionFactory;
@@ -33,7 +36,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class MasterJournalTest {
   private static final TableName TABLE = TableName.valueOf("a:t");
@@ -72,6 +74,7 @@ class MasterJournalTest {
           pause.call();
         }
       } catch (Exception e) {
+        Throwables.throwIfInstanceOf(e, IOException.class);
         throw new IOException(e);
       }
       return super.rename(source, target);
@@ -186,10 +189,7 @@ class MasterJournalTest {
     DISCONNECTED_MASTER.set(300);
     former.append(Kind.DISABLE_TABLE, TABLE);
     DISCONNECTED_MASTER.set(0);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .ignoreExceptions()
-        .until(() -> former.takeSample(SampleService.Purpose.CAPTURE) != null);
+    waitForWrites(former);
 
     startMaster(301, false);
 
@@ -197,9 +197,6 @@ class MasterJournalTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the master does not limit its journal",
-      withExceptions = AssertionError.class)
   void journalThatNoAgentReadsStaysUnderTheCap() throws IOException {
     long capBytes = 4_000_000;
     ControlDirectory control = ControlDirectory.open(configuration);
@@ -208,10 +205,56 @@ class MasterJournalTest {
     for (int index = 0; index < 5; index++) {
       journal.append(Kind.ALTER_TABLE, TABLE, new byte[1_000_000]);
     }
+    waitForWrites(journal);
 
     Path spool = new Path(configuration.get(PluginSettings.SPOOL_KEY));
     assertThat(spool.getFileSystem(configuration).getContentSummary(spool).getLength())
         .isLessThan(capBytes);
+  }
+
+  @Test
+  void splitOnAFullSpoolLeavesNoBacklog() throws IOException {
+    MasterJournal journal = startMaster(500, false);
+    RegionInfo daughter = RegionInfoBuilder.newBuilder(TABLE).setStartKey(new byte[1]).build();
+    PAUSE.set(
+        () -> {
+          throw new DSQuotaExceededException("the spool is full");
+        });
+
+    createHooks(journal).postCompletedSplitRegionAction(null, daughter, daughter);
+    journal.append(Kind.DISABLE_TABLE, TABLE);
+    waitForWrites(journal);
+
+    assertThat(listKinds()).as("no record is retried").containsExactly(Kind.DISABLE_TABLE);
+  }
+
+  @Test
+  void dropOfANamespaceIsRecordedAlthoughItsDirectoryIsUnreadable() throws IOException {
+    MasterJournal journal = startMaster(600, false);
+    ControlDirectory.open(configuration).getJournal().addNamespace("a", 1);
+
+    createHooks(journal).postDeleteNamespace(null, "a");
+    waitForWrites(journal);
+
+    assertThat(listKinds()).containsExactly(Kind.DROP_NAMESPACE);
+  }
+
+  /** Every call to the hooks' master fails. */
+  private static MasterHooks createHooks(MasterJournal journal) {
+    MasterServices master =
+        Reflection.newProxy(
+            MasterServices.class,
+            (proxy, method, arguments) -> {
+              throw new UnsupportedOperationException(method.getName());
+            });
+    return new MasterHooks(master, journal);
+  }
+
+  private static void waitForWrites(MasterJournal journal) {
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .ignoreExceptions()
+        .until(() -> journal.takeSample(SampleService.Purpose.CAPTURE) != null);
   }
 
   /** Opening the local region fences the predecessor and replays its WAL. */

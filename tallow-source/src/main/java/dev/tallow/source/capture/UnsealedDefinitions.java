@@ -14,6 +14,11 @@ import java.util.Optional;
  * for space, because a hold ends only when the journal is read. Not thread-safe.
  */
 final class UnsealedDefinitions {
+  private static final Gap FULL_JOURNAL =
+      new Gap(
+          Gap.Cause.CAP_BREACH,
+          "uncaptured schema changes exceeded their share of the master's journal");
+
   private final long limitBytes;
   private final Map<String, Long> bytesByTenant = new HashMap<>();
   private long totalBytes;
@@ -28,6 +33,9 @@ final class UnsealedDefinitions {
    * tenant may use three quarters of what the others leave, so it causes no gap of theirs.
    */
   Optional<Gap> tryReserve(String tenant, List<Slice.Marker> markers) {
+    if (markers.stream().map(Slice.Marker::operation).anyMatch(OmittedDefinitions::isPlaceholder)) {
+      return Optional.of(FULL_JOURNAL);
+    }
     long addedBytes = sumBytes(markers);
     long usedBytes = bytesByTenant.getOrDefault(tenant, 0L);
     long allowedBytes = (limitBytes - (totalBytes - usedBytes)) / 4 * 3;

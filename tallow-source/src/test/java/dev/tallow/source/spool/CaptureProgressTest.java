@@ -13,6 +13,7 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.work.Stalls;
+import dev.tallow.source.capture.OmittedDefinitions;
 import dev.tallow.source.capture.Progress;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.Shard;
@@ -179,6 +180,25 @@ class CaptureProgressTest {
                   .extracting(Slice.Marker::time)
                   .allMatch(markerTime -> markerTime >= slice.lostRange().firstTime())
                   .allMatch(markerTime -> markerTime <= slice.lostRange().lastTime());
+            });
+  }
+
+  @Test
+  void definitionThatTheJournalOmittedIsACapBreachOfItsTenant() throws Exception {
+    var change = new WalEntry.Change(OmittedDefinitions.createAlterPlaceholder("table"));
+    journal.add(new WalEntry(TENANT, "table", null, 0, time, change));
+    addAlter("other", 10_000);
+
+    runPass();
+
+    assertThat(shard.getState().slices())
+        .filteredOn(slice -> slice.lostRange() != null)
+        .singleElement()
+        .satisfies(
+            slice -> {
+              assertThat(slice.tenant()).isEqualTo(TENANT);
+              assertThat(slice.lostRange().gap().cause()).isEqualTo(Gap.Cause.CAP_BREACH);
+              assertThat(slice.markers()).hasSize(1);
             });
   }
 
