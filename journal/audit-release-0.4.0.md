@@ -80,11 +80,12 @@ Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy ho
 - Including a paused tenant again logged "an operator resumed the tenant".
 - `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` once measured 8,026,467 bytes against its limit of 8,000,000, at a load over 100. The count includes bytes in flight. Excluding them under the same limit was rejected as less strict.
 - With 300 tenants on the loaded machine, `status` timed out for minutes and showed every tenant as `stalled`.
-- After an older spool, a tenant got a `cap_breach` at 13% of the cap.
+- Fixed since: [a split on a full spool](bug-split-on-full-spool-causes-gaps.md), [a failed `postDeleteNamespace`](bug-failed-hook-skips-namespace-drop.md), and [snapshots of clones](bug-truncation-deletes-split-parent.md) in a truncation.
+- After an older spool, a tenant got a `cap_breach` at 13% of the cap. This is [fixed](bug-loss-reported-as-cap-breach.md).
 - A bulk-loaded empty row key makes a revert retry until its timeout. Reverting the drop of a table with FIFO compaction adds `hbase.table.sanity.checks=false`. Two jobs of one revert count conflicts that no client caused.
 - After a kill of the remote HBase, one standby's reload stalled for three minutes.
 - Six rows of a fuzzer with cell TTLs were wrong after a re-baseline and a compaction, on 5da61ae9. They look like a bug with deleted versions that has been fixed since, but were not isolated.
-- Read only: a scrub may count two short outages of one object as an hour. An outage of the remote NameNode stops expiry on S3. A queued revert does not renew its pin. On a full spool, a split makes the master's later region openings gaps. A failed `postDeleteNamespace` leaves the drop unlogged until the next master starts.
-- Read only: each record of a namespace's settings has all its grants, so a burst of grants may reach the limit on unsealed definitions. Two delayed alters of one promoted table may conflict. `SplitParentFiles` ignores snapshots of clones.
+- Read only: a scrub may count two short outages of one object as an hour. An outage of the remote NameNode stops expiry on S3. A queued revert does not renew its pin.
+- Read only: each record of a namespace's settings has all its grants, so a burst of grants may reach the limit on unsealed definitions. Two delayed alters of one promoted table may conflict.
 - Reviewers (models) object to two tests. The expected failure in `StatusMergerTest` has a fixed state, so no fix can pass it. `DroppedVersionsTest.versionsBeyondThePendingLimitStayUntilALaterCompaction` retries its comparison of the source and the restore.
 - `tenant remove` on a paused, recreated namespace sends its predecessor's drop, which deletes that standby.

@@ -6,3 +6,4 @@
 - **Fix:** Such a read is first repeated up to the next large entry. That entry then starts a read, and only its tenant gets the gap.
 - **Cost:** None.
 - **Test:** `PassReaderTest.slowOversizedEntryIsNotDecodedAgainForEachEntryBeforeIt`, which fails without the fix.
+- **On a cluster:** the tester's script passes (one run).

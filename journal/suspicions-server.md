@@ -23,8 +23,8 @@ Its cells are too small for the heap budgets of restores and fulls. `SlowReads` 
 | `ServerSessionTest` allowed 65 connections instead of 33. | The minimum at 800 Mbps was doubled on purpose. The test also requires 33 at 160 Mbps, whose minimum is the former one. Both limits are exact. |
 | `events` waits 40 s for the second site, instead of 12 s. | Kept. It is a timeout of the product, after which the list is incomplete. No assertion of `CapIT` changed. |
 | `OrderedSync` excuses writes inside a predecessor's gap. | Kept. None of 5,000 swap seeds on d7d69324 needed it, but seed 97 on 0b5af2d6 did. An emptied spool had lost the successor's first writes, which precede its id and lie in the reported gap. |
-| `BoundedRetention` accepts `repository_loss` for a recreated namespace's first log after an older spool. | Kept. Eleven of the 5,000 seeds need it, the first being 109. The gap is reported, [under the wrong cause](bug-older-spool-reported-as-repository-loss.md); open. |
+| `BoundedRetention` accepts `repository_loss` for a recreated namespace's first log after an older spool. | Removed. Eleven of the 5,000 seeds needed it, for [a bug](bug-older-spool-reported-as-repository-loss.md) that is fixed. |
 
 Those seeds had four other failures. Seeds 1810 and 4390 gave a lost backfill a cause that the check refuses.
-In seed 2403, `status` showed a tenant as `healthy` whose drop the repository had and the source's queue lacked.
-In seed 2880, a standby was still being reloaded at the deadline for recovery. Neither was traced further.
+In seed 2403, `status` showed a tenant as `healthy` whose drop the repository had and the source's queue lacked; [fixed](bug-dropped-tenant-shown-healthy.md).
+In seed 2880, a standby was still being reloaded at the deadline for recovery. That seed passes on later code, whose order of storage calls differs, so it was not traced.
