@@ -290,6 +290,12 @@ record TenantView(
         && (remote == null || now - remote.logEnd().advancedAt() > maxLagMillis)) {
       return diagnoseStall();
     }
+    if (remote != null && remote.dropped()) {
+      return new Diagnosis(
+          State.CATCHING_UP,
+          "the namespace was dropped, and the source's queue has not recorded that yet",
+          "tallow events --tenant " + name);
+    }
     if (remote != null && remote.awaitsProof()) {
       return new Diagnosis(
           State.CATCHING_UP,
