@@ -22,6 +22,11 @@ final class EditConverter {
    * HBase.
    */
   static List<Cell> convertCells(WALKey key, WALEdit edit) throws IOException {
+    if (BoundedWalParser.isOversized(edit)) {
+      throw new WalFileReader.DamagedWalException(
+          "it needs over three quarters of the agent's heap; raise -Xmx, or write smaller batches",
+          null);
+    }
     try {
       return listCells(key, edit);
     } catch (RuntimeException e) {

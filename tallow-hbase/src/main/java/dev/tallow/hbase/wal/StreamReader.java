@@ -365,11 +365,6 @@ final class StreamReader implements Closeable {
   }
 
   private void convertEntry(Batch batch, WALKey key, WALEdit edit) throws IOException {
-    if (BoundedWalParser.isOversized(edit)) {
-      throw new WalFileReader.DamagedWalException(
-          "it needs over three quarters of the agent's heap; raise -Xmx, or write smaller batches",
-          null);
-    }
     List<Cell> cells = EditConverter.convertCells(key, edit);
     if (!cells.isEmpty()) {
       addEntry(batch, key, epoch -> new WalEntry.Cells(cells));
