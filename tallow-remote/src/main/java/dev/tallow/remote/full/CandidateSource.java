@@ -19,6 +19,7 @@ import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.store.TableLog;
+import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.common.work.HeapBudget;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
@@ -213,7 +214,7 @@ final class CandidateSource implements Closeable {
       return complete
           ? new Offer(candidate, createSharer(chunks, listing), storedCells)
           : new Offer(candidate, null, List.of());
-    } catch (CorruptObjectException | FileNotFoundException e) {
+    } catch (CorruptObjectException | FileNotFoundException | UnreadableObjectException e) {
       LOG.warn("full {} sends rows {} whole: {}", backupId, keys, e.toString());
       return new Offer(
           new Candidate(new Rows(List.of()), false, false, List.of()), null, List.of());
@@ -235,7 +236,7 @@ final class CandidateSource implements Closeable {
                   createSharer(image.getChunks(), ChunkSharer.Listing.MANIFEST));
         }
       }
-    } catch (CorruptObjectException | FileNotFoundException e) {
+    } catch (CorruptObjectException | FileNotFoundException | UnreadableObjectException e) {
       LOG.warn("full {} cannot confirm rows {}: {}", backupId, keys, e.toString());
     }
     return Optional.empty();
@@ -257,7 +258,7 @@ final class CandidateSource implements Closeable {
                 key -> UnchangedRows.of(image, table.snapshot()))
             .sharePrefix(keys, sharer);
       }
-    } catch (CorruptObjectException | FileNotFoundException e) {
+    } catch (CorruptObjectException | FileNotFoundException | UnreadableObjectException e) {
       LOG.warn("full {} reads rows {} again: {}", backupId, keys, e.toString());
     }
     return new UnchangedRows.Prefix(keys, null);

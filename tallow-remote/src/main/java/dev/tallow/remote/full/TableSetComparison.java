@@ -3,6 +3,7 @@ package dev.tallow.remote.full;
 import com.google.common.collect.Sets;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
@@ -46,7 +47,7 @@ final class TableSetComparison {
                   image.getTables().stream()
                       .map(table -> table.getSchema().name())
                       .collect(Collectors.toSet())));
-    } catch (CorruptObjectException | FileNotFoundException e) {
+    } catch (CorruptObjectException | FileNotFoundException | UnreadableObjectException e) {
       LoggerFactory.getLogger(TableSetComparison.class)
           .warn("full {} cannot list its chain's tables: {}", context.backup().id(), e.toString());
       return Set.of();

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
-import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.FullManifest;
@@ -12,7 +11,6 @@ import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ChunkIndexes;
 import dev.tallow.common.store.CorruptObjectException;
-import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.remote.catalog.Backup;
@@ -23,7 +21,6 @@ import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.Scrubber;
 import dev.tallow.remote.catalog.Verifier;
 import java.io.IOException;
-import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -308,23 +305,23 @@ class ChunkSharingTest extends FullSimulationTestBase {
 
   /** Returns a storage whose reads of {@code object} fail as those of a lost HDFS block do. */
   private Storage openStorageWithoutReplica(Path object) throws IOException {
-    ObjectStore files = simulation.repositoryStorage.objects();
-    ObjectStore objects =
-        Reflection.newProxy(
-            ObjectStore.class,
-            (proxy, method, arguments) -> {
-              if (method.getName().startsWith("read")
-                  && resolvePath((String) arguments[0]).equals(object)) {
-                throw new UnreadableObjectException(
-                    (String) arguments[0], new IOException("Could not obtain block"));
-              }
-              try {
-                return method.invoke(files, arguments);
-              } catch (InvocationTargetException e) {
-                throw e.getCause();
-              }
-            });
-    return Storages.open(objects);
+    return Storages.open(
+        LostBlocks.wrapStore(
+            simulation.repositoryStorage.objects(), name -> resolvePath(name).equals(object)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullSendsTheRowsOfAnUnreadableObjectAgain(boolean hasGap) throws Exception {
+    start(1, SETTINGS);
+    putRows(table, 3_000, 1, 200);
+    Path object = getFirstObject(simulation.runFull(catalog));
+    simulation.isUnreadable = name -> resolvePath(name).equals(object);
+    if (hasGap) {
+      simulation.appendGap(catalog, simulation.now + HOUR);
+    }
+
+    assertRestores(hasGap ? simulation.runDueFull(catalog) : simulation.runFull(catalog));
   }
 
   @Test

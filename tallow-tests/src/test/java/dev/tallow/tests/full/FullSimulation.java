@@ -54,6 +54,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * One agent and three servers on real repositories, joined by a link that loses requests and
@@ -73,6 +74,7 @@ final class FullSimulation implements CaptureClock {
   final Random random;
   Runnable beforeResolvedTime = () -> {};
   double faultProbability;
+  Predicate<String> isUnreadable = name -> false;
 
   int chunkBudget = Integer.MAX_VALUE;
 
@@ -96,7 +98,11 @@ final class FullSimulation implements CaptureClock {
     values.putAll(overrides);
     settings = new Settings(values);
     random = new Random(seed);
-    repositoryStorage = Storages.open(new FileObjectStore(directory.resolve("repository")));
+    repositoryStorage =
+        Storages.open(
+            LostBlocks.wrapStore(
+                new FileObjectStore(directory.resolve("repository")),
+                name -> isUnreadable.test(name)));
     repository = new Repository(repositoryStorage, clock);
     Storage spoolStorage = Storages.open(new FileObjectStore(directory.resolve("spool")));
     spool = new CappedSpool(spoolStorage, () -> settings, clock);
