@@ -180,7 +180,7 @@ final class ChangedRows implements Closeable {
 
   /** Returns the row at {@code index} of the batch, which may have no changed column. */
   RowHistory getHistory(int index, RevertRange range) {
-    return RowHistory.of(batch.get(index), table.getSchema(), clearedFamilies, range::isUncovered);
+    return RowHistory.of(batch.get(index), range::getSchemaAt, clearedFamilies, range::isUncovered);
   }
 
   /** Divides the job's rows into ranges of about equal work. */

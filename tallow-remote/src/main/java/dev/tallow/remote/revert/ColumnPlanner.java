@@ -174,7 +174,9 @@ final class ColumnPlanner {
     List<Cell> expected = selectVisible(remaining);
     if ((isVisible(expected) && isVisible(selectVisible(mergeVersions(remaining, laterPuts))))
         || isRangeSuperseded(allLaterPuts)) {
-      return Optional.empty();
+      return hasAmbiguousRowDelete()
+          ? Optional.of(createPlan(ColumnRevert.Outcome.LATER_WRITE, List.of(), Set.of()))
+          : Optional.empty();
     }
     ColumnRevert plan =
         !laterPuts.isEmpty() || hasUnloggedPut() || hasAmbiguousVersionDelete(unloggedTombstones)
@@ -189,6 +191,13 @@ final class ColumnPlanner {
         breaksReads || plan.puts().stream().anyMatch(put -> put.rawSize() > bounds.maxCellBytes())
             ? createPlan(ColumnRevert.Outcome.UNWRITABLE, List.of(), Set.of())
             : plan);
+  }
+
+  /** While this family is dropped, the log cannot tell a delete of all others from the row's. */
+  private boolean hasAmbiguousRowDelete() {
+    return later.writes().stream()
+        .filter(cell -> !Arrays.equals(cell.family(), history.family()))
+        .anyMatch(cell -> earlier.stream().anyMatch(put -> masks(cell, put.timestamp())));
   }
 
   /** A version that a later put displaced does not return because that put has expired. */

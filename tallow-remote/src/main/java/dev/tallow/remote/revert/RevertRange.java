@@ -19,7 +19,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 
@@ -30,12 +34,14 @@ import java.util.stream.Stream;
  * @param laterDropTimes when each family was dropped after the range. It stays as it is, unless
  *     other reverts have undone those drops.
  * @param uncoveredStores the raised limits in and after the range, which log old cells again
+ * @param schemas the table's schemas, by the commit time from which each applies
  * @param dropsTable whether the range dropped the table
  */
 record RevertRange(
     Set<byte[]> clearedFamilies,
     Multimap<ByteBuffer, Long> laterDropTimes,
     List<TimedOperation> uncoveredStores,
+    NavigableMap<Long, TableSchema> schemas,
     boolean dropsTable,
     List<String> warnings) {
   /** Plans the table's content before the range, or refuses. */
@@ -81,6 +87,7 @@ record RevertRange(
     Set<byte[]> families = listFamilies(schema);
     Set<String> warnings = new TreeSet<>();
     List<TimedOperation> uncoveredStores = new ArrayList<>();
+    NavigableMap<Long, TableSchema> schemas = new TreeMap<>(Map.of(Long.MIN_VALUE, schema));
     boolean dropsTable = false;
     for (TimedOperation timed : listOperations(spec, state)) {
       Operation operation = timed.operation();
@@ -103,6 +110,7 @@ record RevertRange(
         uncoveredStores.add(timed);
       } else if (operation instanceof Operation.CreateTable create) {
         families = listFamilies(create.schema());
+        schemas.put(timed.commitTime(), create.schema());
       } else if (operation instanceof Operation.AlterTable alter) {
         Set<byte[]> remaining = listFamilies(alter.schema());
         if (isReverted) {
@@ -114,10 +122,15 @@ record RevertRange(
               .forEach(family -> laterDropTimes.put(ByteBuffer.wrap(family), timed.commitTime()));
         }
         families = remaining;
+        schemas.put(timed.commitTime(), alter.schema());
       }
     }
     return new RevertRange(
-        cleared, laterDropTimes, uncoveredStores, dropsTable, List.copyOf(warnings));
+        cleared, laterDropTimes, uncoveredStores, schemas, dropsTable, List.copyOf(warnings));
+  }
+
+  TableSchema getSchemaAt(long commitTime) {
+    return Objects.requireNonNull(schemas.floorEntry(commitTime)).getValue();
   }
 
   /** Whether {@code cell} is an old one that a raised limit logged again, and not a write. */

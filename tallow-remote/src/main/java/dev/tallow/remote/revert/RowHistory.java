@@ -3,12 +3,15 @@ package dev.tallow.remote.revert;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.TableSchema;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -19,7 +22,8 @@ import java.util.stream.Stream;
  */
 public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> revertTags) {
   /**
-   * One column. Its logs include the tombstones of its family.
+   * One column. Its logs include the tombstones of its family. For each later delete of the row
+   * while that family was dropped, {@code laterLog} has the tombstone of another family.
    *
    * @param earlier the versions that were visible before the range, whether or not they have
    *     expired since
@@ -35,8 +39,8 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
       List<Cell> uncovered,
       boolean isOversized) {
     /** Whether the range wrote a put, or deleted or masked one that it did not write. */
-    private boolean isChanged(Set<byte[]> clearedFamilies, TableSchema schema) {
-      boolean hasWrites = hasRevertedWrites(schema);
+    private boolean isChanged(Set<byte[]> clearedFamilies, LongFunction<TableSchema> schemas) {
+      boolean hasWrites = hasRevertedWrites(schemas);
       if (!earlier.isEmpty() || isOversized || !hasWrites) {
         return hasWrites
             || (clearedFamilies.contains(family) && (!earlier.isEmpty() || isOversized));
@@ -51,12 +55,18 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
     }
 
     /** Under the default rules, a reset without a tombstone follows a flush or compaction. */
-    private boolean hasRevertedWrites(TableSchema schema) {
+    private boolean hasRevertedWrites(LongFunction<TableSchema> schemas) {
       Set<Cell> resets = new TreeSet<>(Cell::compareCommitOrder);
-      if (!isOversized
-          && schema.findFamily(family).filter(TableSchema.Family::newVersionBehavior).isEmpty()) {
+      if (!isOversized) {
         revertedLog.stream()
             .filter(cell -> cell.type() == CellType.COLUMN_RESET)
+            .filter(
+                cell ->
+                    schemas
+                        .apply(cell.commitTime())
+                        .findFamily(family)
+                        .filter(TableSchema.Family::newVersionBehavior)
+                        .isEmpty())
             .forEach(resets::add);
       }
       return revertedLog.stream()
@@ -69,10 +79,13 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
     return row.length > 0;
   }
 
-  /** Selects the changed columns; a drop or truncation has emptied {@code clearedFamilies}. */
+  /**
+   * Selects the changed columns; a drop or truncation has emptied {@code clearedFamilies}. {@code
+   * schemas} returns the schema at a commit time.
+   */
   static RowHistory of(
       RowSlice slice,
-      TableSchema schema,
+      LongFunction<TableSchema> schemas,
       Set<byte[]> clearedFamilies,
       Predicate<Cell> isUncovered) {
     List<Cell> earlier = slice.earlier.list;
@@ -92,17 +105,25 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
     Set<Cell> keys = new TreeSet<>(ColumnIndex.COLUMN_ORDER);
     Stream.of(earlier, revertedLog, laterLog, oversizedColumns).forEach(keys::addAll);
     List<Column> columns = new ArrayList<>();
+    List<Cell> rowDeletes =
+        clearedFamilies.isEmpty() ? List.of() : listRowDeletes(laterLog, schemas);
     for (Cell key : keys) {
+      List<Cell> columnLog = new ArrayList<>(laterCells.listCells(key.family(), key.qualifier()));
+      if (clearedFamilies.contains(key.family())) {
+        rowDeletes.stream()
+            .filter(cell -> schemas.apply(cell.commitTime()).findFamily(key.family()).isEmpty())
+            .forEach(columnLog::add);
+      }
       Column column =
           new Column(
               key.family(),
               key.qualifier(),
               earlierCells.listCells(key.family(), key.qualifier()),
               revertedCells.listCells(key.family(), key.qualifier()),
-              laterCells.listCells(key.family(), key.qualifier()),
+              columnLog,
               uncoveredCells.listCells(key.family(), key.qualifier()),
               oversizedColumns.contains(key));
-      if (column.isChanged(clearedFamilies, schema)) {
+      if (column.isChanged(clearedFamilies, schemas)) {
         columns.add(column);
       }
     }
@@ -111,5 +132,24 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
         .filter(isUncovered.negate())
         .forEach(cell -> RevertTag.findTag(cell).ifPresent(tag -> revertTags.put(cell, tag)));
     return new RowHistory(slice.row, columns, revertTags);
+  }
+
+  /** Returns one tombstone of each WAL entry that deletes every family that the table had then. */
+  private static List<Cell> listRowDeletes(List<Cell> log, LongFunction<TableSchema> schemas) {
+    Map<Cell, Set<ByteBuffer>> familiesByEntry = new TreeMap<>(Cell::compareCommitOrder);
+    for (Cell cell : log) {
+      if (cell.type() == CellType.DELETE_FAMILY) {
+        familiesByEntry
+            .computeIfAbsent(cell, key -> new HashSet<>())
+            .add(ByteBuffer.wrap(cell.family()));
+      }
+    }
+    return familiesByEntry.entrySet().stream()
+        .filter(
+            entry ->
+                schemas.apply(entry.getKey().commitTime()).families().stream()
+                    .allMatch(family -> entry.getValue().contains(ByteBuffer.wrap(family.name()))))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

@@ -260,7 +260,7 @@ class ColumnPlannerTest {
               openReader(earlier), openReader(reverted), List.of(openReader(later)), () -> {});
       return RowHistory.of(
           new RowSlice(NAME, null, readers),
-          SCHEMA,
+          time -> SCHEMA,
           new TreeSet<>(Arrays::compareUnsigned),
           cell -> false);
     } catch (IOException e) {

@@ -1,0 +1,134 @@
+package dev.tallow.remote.revert;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.ImmutableMultimap;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
+import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.TableSchema;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongFunction;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rows whose table changes its families at the time 55, in the range (50, 100]. */
+class RevertSchemaChangeTest {
+  private static final byte[] ROW = {'r'};
+  private static final ColumnPlanner.Bounds BOUNDS =
+      new ColumnPlanner.Bounds(
+          new RevertTag(50, 100, 110, 0, 0),
+          120,
+          200,
+          50,
+          Long.MAX_VALUE,
+          List.of(),
+          ImmutableMultimap.of());
+
+  /** The range drops family e, and a later WAL entry deletes {@code deletedFamilies}. */
+  @ParameterizedTest
+  @CsvSource({
+    "cd, cd, 105, LATER_WRITE",
+    "cd, d, 105, RESTORED",
+    "cd, cd, 5, RESTORED",
+    "cde, cd, 105, RESTORED"
+  })
+  void droppedFamilyDoesNotReturnToARowThatWasDeletedLater(
+      String laterFamilies, String deletedFamilies, long timestamp, ColumnRevert.Outcome expected)
+      throws IOException {
+    TableSchema earlier = createSchema("cde", false);
+    List<Cell> laterLog =
+        deletedFamilies
+            .chars()
+            .mapToObj(name -> createCell(name, CellType.DELETE_FAMILY, timestamp, 105))
+            .toList();
+    RowHistory history =
+        createHistory(
+            List.of(createCell('e', CellType.PUT, 10, 0)),
+            List.of(),
+            laterLog,
+            time -> time < 55 ? earlier : createSchema(laterFamilies, false),
+            List.of(new byte[] {'e'}));
+
+    RowRevert plan = ColumnPlanner.planRow(history, RevertTarget.CurrentRow.EMPTY, earlier, BOUNDS);
+
+    assertThat(plan.columns()).extracting(ColumnRevert::outcome).containsExactly(expected);
+    assertThat(plan.hasWrites()).isEqualTo(!expected.isConflict());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, 1", "false, 0"})
+  void putWithAResetIsAWriteIfTheAddedFamilyHasNewVersionBehavior(
+      boolean newVersionBehavior, int expectedCount) throws IOException {
+    List<Cell> log =
+        List.of(
+            createCell('e', CellType.COLUMN_RESET, Long.MAX_VALUE, 60),
+            createCell('e', CellType.PUT, 60, 60));
+
+    RowHistory history =
+        createHistory(
+            List.of(),
+            log,
+            List.of(),
+            time -> createSchema(time < 55 ? "d" : "de", newVersionBehavior),
+            List.of());
+
+    assertThat(history.columns()).hasSize(expectedCount);
+  }
+
+  private static RowHistory createHistory(
+      List<Cell> earlier,
+      List<Cell> reverted,
+      List<Cell> later,
+      LongFunction<TableSchema> schemas,
+      List<byte[]> clearedFamilies)
+      throws IOException {
+    Set<byte[]> cleared = new TreeSet<>(Arrays::compareUnsigned);
+    cleared.addAll(clearedFamilies);
+    var readers =
+        new RowSlice.Readers(
+            openReader(earlier), openReader(reverted), List.of(openReader(later)), () -> {});
+    return RowHistory.of(new RowSlice(ROW, null, readers), schemas, cleared, cell -> false);
+  }
+
+  private static RowReader openReader(List<Cell> cells) {
+    return new RowReader(range -> CellCursor.of(cells), KeyRange.ALL);
+  }
+
+  private static TableSchema createSchema(String families, boolean newVersionBehavior) {
+    return new TableSchema(
+        "t",
+        Cell.EMPTY,
+        families
+            .chars()
+            .mapToObj(
+                name ->
+                    new TableSchema.Family(
+                        new byte[] {(byte) name},
+                        1,
+                        0,
+                        Integer.MAX_VALUE,
+                        TableSchema.KeepDeleted.FALSE,
+                        newVersionBehavior))
+            .toList());
+  }
+
+  private static Cell createCell(int family, CellType type, long timestamp, long commitTime) {
+    byte[] qualifier = type.isFamilyTombstone() ? Cell.EMPTY : ROW;
+    return new Cell(
+        ROW,
+        new byte[] {(byte) family},
+        qualifier,
+        timestamp,
+        type,
+        Cell.EMPTY,
+        Cell.EMPTY,
+        commitTime,
+        commitTime);
+  }
+}
