@@ -82,10 +82,13 @@ Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy ho
 - With 300 tenants on the loaded machine, `status` timed out for minutes and showed every tenant as `stalled`.
 - Fixed since: [a split on a full spool](bug-split-on-full-spool-causes-gaps.md), [a failed `postDeleteNamespace`](bug-failed-hook-skips-namespace-drop.md), and [snapshots of clones](bug-truncation-deletes-split-parent.md) in a truncation.
 - After an older spool, a tenant got a `cap_breach` at 13% of the cap. This is [fixed](bug-loss-reported-as-cap-breach.md).
-- A bulk-loaded empty row key makes a revert retry until its timeout. Reverting the drop of a table with FIFO compaction adds `hbase.table.sanity.checks=false`. Two jobs of one revert count conflicts that no client caused.
+- Three leads in reverts were reproduced and fixed: [an empty row key](bug-revert-of-empty-row-key.md), [FIFO compaction](bug-fifo-table-loses-sanity-checks.md) and [the conflicts of two jobs](bug-concurrent-revert-counts-conflicts.md).
+- A scrub counted two short outages of one object as an hour. This is [fixed](bug-scrub-adds-short-outages.md).
+- An outage of the remote NameNode does stop expiry on S3, and must: only its records tell whether the repository is an older copy with a shorter retention. Expiry continues afterwards (`RetentionRecordsTest.olderRepositoryExpiresNothingWhileTheMarkersAreUnreadable`).
+- A queued revert's pin does expire, without harm. Each attempt pins and plans from the current catalog (`RevertRunnerTest.queuedJobCompletesAfterItsPinHasExpired`).
 - After a kill of the remote HBase, one standby's reload stalled for three minutes.
 - Six rows of a fuzzer with cell TTLs were wrong after a re-baseline and a compaction, on 5da61ae9. They look like a bug with deleted versions that has been fixed since, but were not isolated.
 - Read only: a scrub may count two short outages of one object as an hour. An outage of the remote NameNode stops expiry on S3. A queued revert does not renew its pin.
 - Read only: each record of a namespace's settings has all its grants, so a burst of grants may reach the limit on unsealed definitions. Two delayed alters of one promoted table may conflict.
-- Reviewers (models) object to two tests. The expected failure in `StatusMergerTest` has a fixed state, so no fix can pass it. `DroppedVersionsTest.versionsBeyondThePendingLimitStayUntilALaterCompaction` retries its comparison of the source and the restore.
-- `tenant remove` on a paused, recreated namespace sends its predecessor's drop, which deletes that standby.
+- Reviewers (models) object to two tests. The expected failure in `StatusMergerTest` had a fixed state, and is [replaced](bug-source-rollback-stalls-newer-tenant.md). `DroppedVersionsTest.versionsBeyondThePendingLimitStayUntilALaterCompaction` retries its comparison of the source and the restore.
+- `tenant remove` on a paused, recreated namespace sent its predecessor's drop. This is [fixed](bug-removal-sends-predecessors-drop.md).
