@@ -88,7 +88,6 @@ Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy ho
 - A queued revert's pin does expire, without harm. Each attempt pins and plans from the current catalog (`RevertRunnerTest.queuedJobCompletesAfterItsPinHasExpired`).
 - After a kill of the remote HBase, one standby's reload stalled for three minutes.
 - Six rows of a fuzzer with cell TTLs were wrong after a re-baseline and a compaction, on 5da61ae9. They look like a bug with deleted versions that has been fixed since, but were not isolated.
-- Read only: a scrub may count two short outages of one object as an hour. An outage of the remote NameNode stops expiry on S3. A queued revert does not renew its pin.
 - Read only: each record of a namespace's settings has all its grants, so a burst of grants may reach the limit on unsealed definitions. Two delayed alters of one promoted table may conflict.
 - Reviewers (models) object to two tests. The expected failure in `StatusMergerTest` had a fixed state, and is [replaced](bug-source-rollback-stalls-newer-tenant.md). `DroppedVersionsTest.versionsBeyondThePendingLimitStayUntilALaterCompaction` retries its comparison of the source and the restore.
 - `tenant remove` on a paused, recreated namespace sent its predecessor's drop. This is [fixed](bug-removal-sends-predecessors-drop.md).
