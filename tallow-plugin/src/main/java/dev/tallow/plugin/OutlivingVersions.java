@@ -54,6 +54,10 @@ public final class OutlivingVersions {
         && permanentCount + expiryTimes.stream().filter(time -> time >= expiryTime).count() < limit;
   }
 
+  boolean hasExpiringPut() {
+    return !expiryTimes.isEmpty();
+  }
+
   /** Returns a lower bound on the time at which an expiry uncovers an outliving put. */
   long getUncoverTime() {
     return expiryTimes.element();

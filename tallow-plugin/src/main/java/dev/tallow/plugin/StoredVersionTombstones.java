@@ -7,6 +7,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.HConstants;
@@ -33,6 +35,7 @@ final class StoredVersionTombstones {
 
   private final HStore store;
   private final long maxTimestamp;
+  private final Set<Path> inputPaths;
   private final List<Long> unsearchedTimestamps = new ArrayList<>();
   private long remainingNanos = SEARCH_TIMEOUT.toNanos();
   private @Nullable ColumnTombstones tombstones;
@@ -41,12 +44,18 @@ final class StoredVersionTombstones {
   /**
    * @param masksVersion whether a version tombstone has a timestamp
    * @param maxRangeTimestamp the greatest timestamp of a column or family tombstone, or -1
+   * @param hasOtherCopy whether a file outside the input has a put with a timestamp
    */
-  private record ColumnTombstones(Predicate<Long> masksVersion, long maxRangeTimestamp) {}
+  private record ColumnTombstones(
+      Predicate<Long> masksVersion, long maxRangeTimestamp, Predicate<Long> hasOtherCopy) {}
 
   /** {@code request} is null if the input is in memory. */
   StoredVersionTombstones(HStore store, @Nullable CompactionRequest request) {
     this.store = store;
+    this.inputPaths =
+        request == null
+            ? Set.of()
+            : request.getFiles().stream().map(StoreFile::getPath).collect(Collectors.toSet());
     long inputSequenceId =
         request == null
             ? Long.MAX_VALUE
@@ -100,6 +109,12 @@ final class StoredVersionTombstones {
         || stored.masksVersion().test(put.getTimestamp());
   }
 
+  /** Whether a file outside the input may have a put with the key of {@code put}. */
+  boolean mayHaveOtherCopy(Cell put) {
+    return put.getTimestamp() <= maxTimestamp
+        && getTombstones(put).hasOtherCopy().test(put.getTimestamp());
+  }
+
   private ColumnTombstones getTombstones(Cell cell) {
     if (tombstones == null) {
       tombstones = searchColumn(cell);
@@ -121,12 +136,13 @@ final class StoredVersionTombstones {
         remainingNanos = 0;
       }
     }
-    return new ColumnTombstones(timestamp -> true, Long.MAX_VALUE);
+    return new ColumnTombstones(timestamp -> true, Long.MAX_VALUE, timestamp -> true);
   }
 
   private ColumnTombstones readTombstones(Cell cell) throws IOException {
     byte[] row = CellUtil.cloneRow(cell);
     Set<Long> timestamps = new HashSet<>();
+    Set<Long> putTimestamps = new HashSet<>();
     long maxRangeTimestamp = -1;
     List<KeyValueScanner> scanners =
         store.getScanners(false, true, false, null, row, true, row, true, Long.MAX_VALUE, false);
@@ -144,11 +160,15 @@ final class StoredVersionTombstones {
               timestamps.add(stored.getTimestamp());
             } else if (CellUtil.isDelete(stored)) {
               maxRangeTimestamp = Math.max(maxRangeTimestamp, stored.getTimestamp());
+            } else if (scanner.isFileScanner()
+                && !inputPaths.contains(scanner.getFilePath())
+                && CellUtil.matchingQualifier(stored, cell)) {
+              putTimestamps.add(stored.getTimestamp());
             }
           }
         }
       }
-      return new ColumnTombstones(timestamps::contains, maxRangeTimestamp);
+      return new ColumnTombstones(timestamps::contains, maxRangeTimestamp, putTimestamps::contains);
     } finally {
       scanners.forEach(KeyValueScanner::close);
     }

@@ -171,10 +171,23 @@ final class VersionLimitScanner extends ForwardingScanner {
         isWithinLimits(storedCount, timestamp)
             || isWithinLimits(storedCount - storedTombstones.countMaskedPuts(put), timestamp)
             || storedTombstones.mayBeUnmasked(put)
+            || keepsRewrittenVersion(put)
             || keepsOutlivingVersion(put);
     storedTombstones.addPut(timestamp);
     outlivingVersions.addPut(put);
     return accepted;
+  }
+
+  /**
+   * Whether the excess {@code put} may be a version delete's rewrite that an expiry can uncover. A
+   * compaction without that delete drops the original, and logs no reset.
+   */
+  private boolean keepsRewrittenVersion(Cell put) {
+    return dropListener != null
+        && tracker == null
+        && outlivingVersions.hasExpiringPut()
+        && (deletedVersion != NONE || !deletedFamilyVersions.isEmpty())
+        && storedTombstones.mayHaveOtherCopy(put);
   }
 
   /** Reports the excess {@code put} if it is outliving and may be dropped. */

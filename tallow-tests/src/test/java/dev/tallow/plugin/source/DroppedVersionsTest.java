@@ -34,9 +34,11 @@ import org.apache.hadoop.hbase.regionserver.InternalScanner;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.ScanType;
 import org.apache.hadoop.hbase.regionserver.Store;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionContext;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTracker;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -251,6 +253,29 @@ class DroppedVersionsTest extends LoggedRegionFixture {
     waitForResets();
 
     assertThat(assertRestoreAfterDays(2, log.listCells())).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "false, true"})
+  void rewriteOfADeleteSurvivesAFlushDuringACompaction(boolean wholeFamily, boolean putsBetween)
+      throws IOException {
+    CompactionContext compaction = selectCompactionOfTwoVersions();
+    Delete delete = new Delete(KEY);
+    region.delete(
+        wholeFamily ? delete.addFamilyVersion(KEY, now + 2) : delete.addColumn(KEY, KEY, now + 2));
+    if (putsBetween) {
+      writePut(KEY, 3, NO_TTL);
+    }
+    writePut(KEY, 4, DAY_MILLIS);
+    flushAndCompact(compaction);
+
+    assertThat(assertRestoreAfterDays(2, log.listCells())).hasSize(1);
+
+    EnvironmentEdgeManager.reset();
+    region.compact(true);
+    waitForResets();
+
+    assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
   }
 
   @Test

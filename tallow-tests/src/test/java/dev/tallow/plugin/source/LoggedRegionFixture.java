@@ -27,6 +27,8 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionContext;
+import org.apache.hadoop.hbase.regionserver.throttle.NoLimitThroughputController;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
@@ -98,6 +100,24 @@ abstract class LoggedRegionFixture {
     Put put =
         new Put(row).addColumn(KEY, KEY, now + offset, KEY).setDurability(Durability.SYNC_WAL);
     region.put(ttlMillis == NO_TTL ? put : put.setTTL(ttlMillis));
+  }
+
+  /** Opens the region, and selects a major compaction of the puts 1 and 2, in two files. */
+  CompactionContext selectCompactionOfTwoVersions() throws IOException {
+    openRegion(1);
+    for (int version = 1; version <= 2; version++) {
+      writePut(KEY, version, NO_TTL);
+      region.flush(true);
+    }
+    region.getStore(KEY).triggerMajorCompaction();
+    return region.getStore(KEY).requestCompaction().orElseThrow();
+  }
+
+  void flushAndCompact(CompactionContext compaction) throws IOException {
+    region.flush(true);
+    waitForResets();
+    region.compact(compaction, region.getStore(KEY), NoLimitThroughputController.INSTANCE);
+    waitForResets();
   }
 
   void waitForResets() throws IOException {

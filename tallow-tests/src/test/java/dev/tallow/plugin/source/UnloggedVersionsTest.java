@@ -9,9 +9,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.RegionInfo;
-import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionContext;
-import org.apache.hadoop.hbase.regionserver.throttle.NoLimitThroughputController;
 import org.apache.hadoop.hbase.regionserver.wal.WALActionsListener;
 import org.apache.hadoop.hbase.wal.FSHLogProvider;
 import org.apache.hadoop.hbase.wal.WAL;
@@ -122,21 +120,11 @@ class UnloggedVersionsTest extends LoggedRegionFixture {
       value = "the compaction counts the deleted put, and so logs no reset",
       withExceptions = AssertionError.class)
   void logOmitsAVersionThatAnOverlappingCompactionDroppedBelowADeletedPut() throws IOException {
-    openRegion(1);
-    for (int version = 1; version <= 2; version++) {
-      writePut(KEY, version, NO_TTL);
-      region.flush(true);
-    }
-    HStore store = region.getStore(KEY);
-    store.triggerMajorCompaction();
-    CompactionContext compaction = store.requestCompaction().orElseThrow();
-    region.delete(new Delete(KEY).addColumn(KEY, KEY, now + 2));
+    CompactionContext compaction = selectCompactionOfTwoVersions();
     writePut(KEY, 3, NO_TTL);
+    region.delete(new Delete(KEY).addColumn(KEY, KEY, now + 2));
     writePut(KEY, 4, DAY_MILLIS);
-    region.flush(true);
-    waitForResets();
-    region.compact(compaction, store, NoLimitThroughputController.INSTANCE);
-    waitForResets();
+    flushAndCompact(compaction);
 
     assertRestoreAfterDays(2, log.listCells());
   }
