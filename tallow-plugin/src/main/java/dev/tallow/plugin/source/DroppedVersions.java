@@ -286,9 +286,8 @@ final class DroppedVersions {
           Thread.sleep(POLL_INTERVAL_MS);
         }
       }
-      // Concurrent calls could write their ids in descending order, which HBase refuses.
       synchronized (unlogged) {
-        RegionRecovery.reserveSequenceIds(region);
+        new SequenceIdFile(region).reserveSequenceIds();
       }
     }
 

@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.io.HFileLink;
@@ -18,8 +17,6 @@ import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.wal.WALUtil;
 import org.apache.hadoop.hbase.shaded.protobuf.ProtobufUtil;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.util.CommonFSUtils;
-import org.apache.hadoop.hbase.wal.WALSplitUtil;
 import org.apache.hbase.thirdparty.com.google.protobuf.ByteString;
 
 /**
@@ -150,19 +147,10 @@ final class RegionRecovery {
     }
     if (!loads.isEmpty()) {
       // These markers lie far above the ids of their files, and no later epoch may reuse their ids.
-      reserveSequenceIds(region);
+      new SequenceIdFile(region).reserveSequenceIds();
     }
     recorder.clearPendingChanges(info);
     return loads;
-  }
-
-  /** After a crash, HBase would reuse the ids that only markers had. */
-  static void reserveSequenceIds(HRegion region) throws IOException {
-    Configuration configuration = region.getReadOnlyConfiguration();
-    WALSplitUtil.writeRegionSequenceIdFile(
-        CommonFSUtils.getWALFileSystem(configuration),
-        region.getWALRegionDir(),
-        region.getMVCC().getWritePoint());
   }
 
   private void recordLoss(String cause) {

@@ -10,10 +10,8 @@ import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HRegionFileSystem;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.util.Bytes;
-import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
-import org.apache.hadoop.hbase.wal.WALSplitUtil;
 
 /**
  * Finds recovered edits that bring back cells which DDL has removed. HBase replays every edit above
@@ -35,13 +33,7 @@ public final class StaleReplayDetector {
       storedSequenceIds.put(
           store.getColumnFamilyDescriptor().getName(), store.getMaxSequenceId().orElse(0));
     }
-    var configuration = region.getReadOnlyConfiguration();
-    this.flushedSequenceId =
-        WALSplitUtil.getMaxRegionSequenceId(
-            configuration,
-            region.getRegionInfo(),
-            region::getFilesystem,
-            () -> CommonFSUtils.getWALFileSystem(configuration));
+    this.flushedSequenceId = new SequenceIdFile(region).readFlushedSequenceId();
     Path regionInfoFile =
         new Path(region.getRegionFileSystem().getRegionDir(), HRegionFileSystem.REGION_INFO_FILE);
     this.minWriteTime = region.getFilesystem().getFileStatus(regionInfoFile).getModificationTime();

@@ -19,6 +19,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NotServingRegionException;
 import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
@@ -39,6 +40,8 @@ import org.apache.hadoop.hbase.regionserver.compactions.CompactionLifeCycleTrack
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
+import org.apache.hadoop.hbase.wal.WALKeyImpl;
+import org.apache.hadoop.hbase.wal.WALSplitUtil;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -312,6 +315,39 @@ class DroppedVersionsTest extends LoggedRegionFixture {
             Long.MAX_VALUE);
 
     assertThat(assertRestoreAfterDays(2, uncovered)).hasSize(2);
+  }
+
+  @Test
+  void resetsReserveTheirIdsAndLeaveEarlierEditsUnflushed() throws IOException {
+    openRegion(1);
+    long openSequenceId = region.getOpenSeqNum();
+    // The second reservation replaces the first.
+    for (int row = 0; row < 2; row++) {
+      for (int version = 1; version <= 2; version++) {
+        writePut(Bytes.toBytes(row), version, version == 1 ? NO_TTL : DAY_MILLIS);
+        region.flush(true);
+      }
+      writePut(KEY, row, NO_TTL);
+      region.compact(true);
+      waitForResets();
+    }
+    long markerSequenceId = region.getMVCC().getWritePoint();
+
+    StaleReplayDetector detector = new StaleReplayDetector(region);
+    assertThat(detector.wasFlushed(createKey(openSequenceId - 1))).isTrue();
+    assertThat(detector.wasFlushed(createKey(openSequenceId))).isFalse();
+    assertThat(
+            WALSplitUtil.getMaxRegionSequenceId(region.getFilesystem(), region.getWALRegionDir()))
+        .isEqualTo(markerSequenceId);
+  }
+
+  private WALKeyImpl createKey(long sequenceId) {
+    return new WALKeyImpl(
+        region.getRegionInfo().getEncodedNameAsBytes(),
+        region.getRegionInfo().getTable(),
+        sequenceId,
+        now,
+        HConstants.DEFAULT_CLUSTER_ID);
   }
 
   @Test
