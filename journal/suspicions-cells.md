@@ -10,7 +10,7 @@
 | A full copies a flipped byte that has valid HDFS checksums | Not rerun | HBase served the same byte, so the copy equals the source |
 | A catch-up run with counters once failed without a log | Not rerun | Unknown |
 | A region closes during a bulk load | A cluster test | Fixed: bug-closing-region-load-loses-key.md |
-| Copies keep one of HBase's two answers | A cell's own TTL, on a cluster. The trigger under `NEW_VERSION_BEHAVIOR` was not run | Fixed for distinct timestamps: bug-restore-uncovers-dropped-version.md. Open: bug-expiry-uncovers-unlogged-version.md |
+| Copies keep one of HBase's two answers | A cell's own TTL, on a cluster, and under `NEW_VERSION_BEHAVIOR` on a region. The overwrite after a delete under that attribute was not run | Fixed for distinct timestamps: bug-restore-uncovers-dropped-version.md. Open: bug-expiry-uncovers-unlogged-version.md |
 | Intermediate states of a standby | Scans during a step, on a cluster. Rows over 64 MiB and time-range scans were not run | Fixed: bug-nvb-standby-briefly-lacks-version.md |
 | The empty qualifier gives different answers | On a cluster, 1,000 rows with a deleted column in one file, and a family tombstone behind a put of the empty qualifier in another | The source itself has two answers: a scan of all columns returned no deleted cell, and a scan of that column 936. The restore returned none to either. Only the same files with the same blocks would give both answers. |
 | Cuts during a schema change | On a cluster, `VERSIONS` went from 3 to 1, and one of two regions reopened | The source's descriptor had 1, and its regions showed 1 and 3 versions. The restore showed 1 in both. A restored table opens all regions with one descriptor, so it cannot have both the source's descriptor and its rows. |
