@@ -87,7 +87,7 @@ Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy ho
 - An outage of the remote NameNode does stop expiry on S3, and must: only its records tell whether the repository is an older copy with a shorter retention. Expiry continues afterwards (`RetentionRecordsTest.olderRepositoryExpiresNothingWhileTheMarkersAreUnreadable`).
 - A queued revert's pin does expire, without harm. Each attempt pins and plans from the current catalog (`RevertRunnerTest.queuedJobCompletesAfterItsPinHasExpired`).
 - After a kill of the remote HBase, one standby's reload stalled for three minutes.
-- Six rows of a fuzzer with cell TTLs were wrong after a re-baseline and a compaction, on 5da61ae9. They look like a bug with deleted versions that has been fixed since, but were not isolated.
+- Six rows of a fuzzer with cell TTLs were wrong after a re-baseline and a compaction, on 5da61ae9. A rerun [found a cause](bug-flush-drops-rewrite-during-compaction.md).
 - Read only: each record of a namespace's settings has all its grants, so a burst of grants may reach the limit on unsealed definitions. Two delayed alters of one promoted table may conflict.
-- Reviewers (models) object to two tests. The expected failure in `StatusMergerTest` had a fixed state, and is [replaced](bug-source-rollback-stalls-newer-tenant.md). `DroppedVersionsTest.versionsBeyondThePendingLimitStayUntilALaterCompaction` retries its comparison of the source and the restore.
+- Reviewers (models) object to two tests. The expected failure in `StatusMergerTest` had a fixed state, and is [replaced](bug-source-rollback-stalls-newer-tenant.md). `DroppedVersionsTest.versionsBeyondThePendingLimitStayUntilALaterCompaction` retried its comparison of the source and the restore, and is [replaced](bug-source-keeps-replaced-values.md).
 - `tenant remove` on a paused, recreated namespace sent its predecessor's drop. This is [fixed](bug-removal-sends-predecessors-drop.md).
