@@ -1,6 +1,7 @@
 package dev.tallow.remote.catalog;
 
 import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import java.io.IOException;
@@ -92,6 +93,37 @@ public final class Verifier {
         pass.getProblems(),
         quarantinePass.getProblems(),
         Chains.listWindows(state));
+  }
+
+  /**
+   * As {@link #verify}. A promoted copy's report includes its origin, from which a restore by name
+   * reads the cuts up to the sync point.
+   */
+  public Report verifyWithOrigin(TenantId tenant, Depth depth) throws IOException {
+    Report report = verify(tenant, depth);
+    Failover failover = repository.findControls(tenant).failover();
+    if (failover == null
+        || failover.origin().equals(tenant)
+        || !repository.listTenants().contains(failover.origin())) {
+      return report;
+    }
+    Report origin = verify(failover.origin(), depth);
+    List<Window> originWindows =
+        origin.windows().stream()
+            .filter(window -> window.from() <= failover.syncPoint())
+            .map(window -> new Window(window.from(), Math.min(window.to(), failover.syncPoint())))
+            .toList();
+    return new Report(
+        tenant,
+        origin.objectCount() + report.objectCount(),
+        origin.byteCount() + report.byteCount(),
+        concatenateLists(origin.problems(), report.problems()),
+        concatenateLists(origin.quarantined(), report.quarantined()),
+        concatenateLists(originWindows, report.windows()));
+  }
+
+  private static <T> List<T> concatenateLists(List<T> first, List<T> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
   }
 
   /** Finds and records the damage behind a failed read of {@code segments}. */

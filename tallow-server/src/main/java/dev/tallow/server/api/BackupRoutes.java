@@ -204,8 +204,12 @@ record BackupRoutes(
 
   private VerifyResult verifyTenant(ApiRequest request) throws IOException {
     Verifier.Depth depth = request.isSet("deep") ? Verifier.Depth.DECODE : Verifier.Depth.CHECKSUM;
+    TenantId tenant = requireTenant(repository, request);
+    Verifier verifier = new Verifier(repository);
     return VerifyResult.of(
-        new Verifier(repository).verify(requireTenant(repository, request), depth));
+        request.getParameter("tenant").contains("@")
+            ? verifier.verify(tenant, depth)
+            : verifier.verifyWithOrigin(tenant, depth));
   }
 
   private SeedKey getSeedKey(ApiRequest request) throws IOException {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.link.BarrierRequests;
 import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Segment;
@@ -16,6 +17,8 @@ import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Branches;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.Verifier;
+import dev.tallow.remote.catalog.Window;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -84,6 +87,27 @@ class BackupRoutesTest {
     catalog.appendSegments(List.of(Segment.ofIdle(requestTime + 20_000, barrierTime)), 0);
     polls.take().run();
     assertThat(incremental.join().cut()).isEqualTo(barrierTime);
+  }
+
+  @Test
+  void verificationOfAPromotedCopyFindsDamageInItsOrigin() throws IOException {
+    TenantCatalog origin = repository.open(TENANT);
+    completeFull(origin, 100);
+    TenantId branch = new TenantId("acme", 200);
+    Failover failover =
+        new Failover(TENANT, 100, Failover.Phase.PROMOTED, 200, null, 0, null, null);
+    repository.open(branch).updateControls(controls -> controls.withFailover(failover));
+    Verifier verifier = new Verifier(repository);
+    Verifier.Report intact = verifier.verifyWithOrigin(branch, Verifier.Depth.CHECKSUM);
+    assertThat(intact.problems()).isEmpty();
+    assertThat(intact.windows()).containsExactly(new Window(100, 100));
+
+    String manifest = origin.getFullDirectory(origin.refresh().backups().get(0).id()) + "/manifest";
+    storage.objects().delete(manifest);
+
+    assertThat(verifier.verify(branch, Verifier.Depth.CHECKSUM).problems()).isEmpty();
+    assertThat(verifier.verifyWithOrigin(branch, Verifier.Depth.CHECKSUM).problems())
+        .anyMatch(problem -> problem.contains(manifest));
   }
 
   private void completeFull(TenantCatalog catalog, long cut) throws IOException {
