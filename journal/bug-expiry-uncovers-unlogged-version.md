@@ -3,7 +3,7 @@
 - **Found by:** a developer (a model), while fixing [the case of distinct timestamps](bug-restore-uncovers-dropped-version.md).
 - **Symptom:** After a put's own TTL, the source and a copy differ in the version below it, in the four cases below.
 - **Fix:** None. Each attempt ran on a real region, and was withdrawn.
-- **Test:** The expected failures in `UnloggedVersionsTest`. The last case has none.
+- **Test:** The expected failures in `UnloggedVersionsTest`.
 
 | case | cause | attempt and result |
 | --- | --- | --- |

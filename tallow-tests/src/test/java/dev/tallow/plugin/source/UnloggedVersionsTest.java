@@ -3,14 +3,18 @@ package dev.tallow.plugin.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Preconditions;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.tallow.common.model.Cell;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionContext;
 import org.apache.hadoop.hbase.regionserver.wal.WALActionsListener;
+import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.apache.hadoop.hbase.wal.FSHLogProvider;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALEdit;
@@ -130,6 +134,34 @@ class UnloggedVersionsTest extends LoggedRegionFixture {
   }
 
   /** Under the default rules, both puts have the same timestamp. */
+  @Test
+  @ExpectedToFail(
+      value = "a background thread logs the resets after the flush has committed",
+      withExceptions = AssertionError.class)
+  void logOmitsADroppedVersionAsSoonAsItsFlushHasCommitted() throws IOException {
+    openRegion(1);
+    writePut(KEY, 1, NO_TTL);
+    writePut(KEY, 2, DAY_MILLIS);
+    CountDownLatch logRead = new CountDownLatch(1);
+    EnvironmentEdgeManager.injectEdge(
+        () -> {
+          if (Thread.currentThread().getName().equals("tallow-column-resets")) {
+            Uninterruptibles.awaitUninterruptibly(logRead);
+          }
+          return System.currentTimeMillis();
+        });
+    List<Cell> loggedCells;
+    try {
+      region.flush(true);
+      loggedCells = List.copyOf(log.listCells());
+    } finally {
+      logRead.countDown();
+    }
+    waitForResets();
+
+    assertRestoreAfterDays(2, loggedCells);
+  }
+
   private void replacePut(boolean newVersionBehavior, boolean separateFiles) throws IOException {
     openRegion(
         ColumnFamilyDescriptorBuilder.newBuilder(KEY).setNewVersionBehavior(newVersionBehavior));
