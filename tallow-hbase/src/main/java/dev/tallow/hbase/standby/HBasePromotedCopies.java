@@ -4,6 +4,8 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.plugin.standby.Fence;
+import dev.tallow.remote.failover.BranchRecords;
+import dev.tallow.remote.failover.LostBranches;
 import dev.tallow.remote.failover.PromotedCopies;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -25,14 +27,16 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
         .map(fence -> new CopyFence(fence.incarnation(), fence.epoch(), fence.promoted()));
   }
 
-  /** Lists the tenant ids in the fences of the promoted namespaces. */
-  public List<TenantId> listPromotedCopies() throws IOException {
-    List<TenantId> holders = new ArrayList<>();
+  /** Lists the promoted namespaces, writable or frozen. */
+  public List<LostBranches.ListedCopy> listPromotedCopies() throws IOException {
+    List<LostBranches.ListedCopy> holders = new ArrayList<>();
     try (Admin admin = site.getConnection().getAdmin()) {
       for (NamespaceDescriptor namespace : admin.listNamespaceDescriptors()) {
         Fence fence = Fence.find(namespace);
-        if (fence != null && fence.promoted()) {
-          holders.add(new TenantId(namespace.getName(), fence.incarnation()));
+        long frozenBranch = HBaseStandby.parseFrozenBranch(namespace);
+        if (fence != null && (fence.promoted() || frozenBranch != 0)) {
+          TenantId holder = new TenantId(namespace.getName(), fence.incarnation());
+          holders.add(new LostBranches.ListedCopy(holder, fence.promoted() ? 0 : frozenBranch));
         }
       }
     }
@@ -72,6 +76,11 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
         holder.name(), new Fence(holder.incarnation(), epoch, FROZEN_SESSION, true), Map.of())) {
       standby.unfreezeCopy(holder, epoch);
     }
+  }
+
+  @Override
+  public BranchRecords openRecords(TenantId branch) {
+    return new HBaseBranchRecords(site, branch);
   }
 
   /**

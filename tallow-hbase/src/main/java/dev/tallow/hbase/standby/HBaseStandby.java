@@ -51,9 +51,14 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
               tables,
               marks.getMark(),
               marks.getTarget(),
-              Long.parseLong(
-                  descriptor.getConfiguration().getOrDefault(Fence.FROZEN_BRANCH_PROPERTY, "0"))));
+              parseFrozenBranch(descriptor)));
     }
+  }
+
+  /** Returns the incarnation of the branch whose failback froze the namespace, or zero. */
+  static long parseFrozenBranch(NamespaceDescriptor descriptor) {
+    return Long.parseLong(
+        descriptor.getConfiguration().getOrDefault(Fence.FROZEN_BRANCH_PROPERTY, "0"));
   }
 
   /**

@@ -154,16 +154,30 @@ public final class Branches {
         (failover, update) -> {
           if (failover.allowsTrigger(Trigger.FAILBACK_REQUESTED)) {
             update.getState().controls().requireNoHold(branch, "a failback");
+            if (failover.getCopy().rolledBack()) {
+              throw new RefusedException(describeRollback(branch));
+            }
             if (!dryRun) {
               precondition.run();
+              Failover requested =
+                  failover.applyTrigger(Trigger.FAILBACK_REQUESTED, update.getTime());
               setFailover(
-                  update, failover.applyTrigger(Trigger.FAILBACK_REQUESTED, update.getTime()));
+                  update,
+                  requested.withCopy(requested.getCopy().withRequestTime(requested.phaseTime())));
             }
           }
         });
   }
 
-  /** Abandons the branch's failback, if one is running, and makes a read-only copy writable. */
+  public static String describeRollback(TenantId branch) {
+    return "the promoted copy lacks its later writes after a rollback of the remote HBase; restore what you need from the earlier fulls in 'tallow backup list %s', then run 'tallow standby promote %1$s' to accept the copy and allow a failback"
+        .formatted(branch.name());
+  }
+
+  /**
+   * Abandons the branch's failback, if one is running, makes a read-only copy writable, and accepts
+   * a rollback.
+   */
   public Failover revertFailback(TenantId branch) throws IOException {
     return revertFailback(branch, () -> {});
   }
@@ -175,7 +189,7 @@ public final class Branches {
         (failover, update) -> {
           if (failover.phase() != Phase.PROMOTED || failover.error() != null) {
             precondition.run();
-            startReverting(failover, update);
+            startReverting(failover.withCopy(failover.getCopy().withRollbackAccepted()), update);
           }
         });
   }
@@ -191,7 +205,7 @@ public final class Branches {
         });
   }
 
-  private static void startReverting(Failover failover, CatalogUpdate update) {
+  static void startReverting(Failover failover, CatalogUpdate update) {
     if (failover.allowsTrigger(Trigger.PROMOTION_REQUESTED)) {
       setFailover(update, failover.applyTrigger(Trigger.PROMOTION_REQUESTED, update.getTime()));
       update.addEvent(Event.Type.FAILBACK_ABANDONED, "the promoted copy becomes writable again");

@@ -67,17 +67,65 @@ public final class CopyRecords {
         step,
         (failover, update) -> {
           CatalogState state = update.getState();
-          state
-              .findRunningFull()
-              .ifPresent(
-                  full -> update.abort(full, Backup.State.FAILED, "the promoted copy is missing"));
+          failRunningFull(update, "the promoted copy is missing");
           if (!failover.getCopy().missing()) {
             Branches.setFailover(
                 update, failover.withCopy(failover.getCopy().withLoss(state.logEnd())));
             update.addEvent(
                 Event.Type.STANDBY_DATA_LOSS,
-                "the remote HBase has lost the promoted copy or its fence; the backups hold its writes up to "
-                    + Instant.ofEpochMilli(Math.max(state.logEnd(), failover.syncPoint())));
+                "the remote HBase has lost the promoted copy or its fence; "
+                    + describeBackups(state, failover));
+          }
+        });
+  }
+
+  /**
+   * Reports a rollback of the remote HBase, exempts the existing fulls from thinning, and abandons
+   * a running failback. Does nothing if the record of the copy has changed since {@code step}.
+   */
+  public void recordRollback(TenantId branch, Failover step) throws IOException {
+    changeStep(
+        branch,
+        step,
+        (failover, update) -> {
+          if (!failover.getCopy().equals(step.getCopy())) {
+            return;
+          }
+          CatalogState state = update.getState();
+          failRunningFull(update, "the remote HBase was rolled back");
+          update.addEvent(
+              Event.Type.STANDBY_DATA_LOSS,
+              "a rollback of the remote HBase has removed the promoted copy's later writes; "
+                  + describeBackups(state, failover));
+          Failover rolledBack = failover.withCopy(failover.getCopy().withRollback(state.logEnd()));
+          if (failover.phase() == Phase.PROMOTED) {
+            Branches.setFailover(update, rolledBack.withError(Branches.describeRollback(branch)));
+          } else {
+            Branches.startReverting(rolledBack, update);
+          }
+        });
+  }
+
+  private static void failRunningFull(CatalogUpdate update, String cause) {
+    update
+        .getState()
+        .findRunningFull()
+        .ifPresent(full -> update.abort(full, Backup.State.FAILED, cause));
+  }
+
+  private static String describeBackups(CatalogState state, Failover failover) {
+    return "the backups hold its writes up to "
+        + Instant.ofEpochMilli(Math.max(state.logEnd(), failover.syncPoint()));
+  }
+
+  /** Records that the remote HBase has acknowledged {@code mark}. */
+  public void recordMark(TenantId branch, long mark) throws IOException {
+    branches.changePhase(
+        branch,
+        (failover, update) -> {
+          Failover.Copy copy = failover.getCopy();
+          if (!copy.missing() && mark > copy.mark()) {
+            Branches.setFailover(update, failover.withCopy(copy.withMark(mark)));
           }
         });
   }

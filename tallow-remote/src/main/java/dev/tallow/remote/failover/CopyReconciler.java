@@ -10,6 +10,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.CopyRecords;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.failover.PromotedCopies.CopyFence;
 import java.io.IOException;
 import java.util.Objects;
@@ -19,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a branch's phase and its namespace's fence in agreement. They differ after a pause, a
- * client's DDL, the loss of the remote HBase, or a return to an older repository. Thread-safe.
+ * client's DDL, a loss or rollback of the remote HBase, or a return to an older repository.
+ * Thread-safe.
  */
 public final class CopyReconciler {
   private final Repository repository;
@@ -40,6 +42,10 @@ public final class CopyReconciler {
    */
   public boolean reconcileCopy(TenantId branch, Failover step) throws IOException {
     try {
+      if (FailbackAbandoner.isAbandoned(copies.openRecords(branch), step)) {
+        branches.revertStep(branch, step);
+        return false;
+      }
       CopyFence fence = copies.findFence(branch.name()).orElse(null);
       if (!isExpected(step, fence)) {
         // A RegionServer that was paused answers the reads that waited for it from its old state.
@@ -82,18 +88,18 @@ public final class CopyReconciler {
     if (step.getCopy().missing()) {
       records.recordPresence(branch, step);
     }
+    if (isRolledBack(branch, step, fence)) {
+      records.recordRollback(branch, step);
+      return false;
+    }
     if (isChangingFence(step)) {
       changeFence(branch, step, fence);
       return false;
     }
     boolean expected = isExpected(step, fence);
     if (step.phase() == Phase.PROMOTED) {
-      boolean rolledBack = !expected && precedesPromotion(step, fence);
-      String error = expected ? null : describeReadOnlyCopy(rolledBack);
+      String error = describeCopy(branch, step, expected);
       if (!Objects.equals(error, step.error())) {
-        if (rolledBack) {
-          records.recordLoss(branch, step);
-        }
         branches.recordError(branch, step, error);
       }
     } else if (!expected && fence.promoted()) {
@@ -108,15 +114,39 @@ public final class CopyReconciler {
     return expected || step.phase() == Phase.REQUESTED;
   }
 
+  /** An unfreezing does not depend on the marks; the next phase checks them. */
+  private boolean isRolledBack(TenantId branch, Failover step, CopyFence fence) throws IOException {
+    if (step.phase() == Phase.REVERTING) {
+      return false;
+    }
+    if (step.phase().isBefore(Phase.FREEZING)
+        && !step.getCopy().rolledBack()
+        && !fence.promoted()
+        && precedesPromotion(step, fence)) {
+      return true;
+    }
+    // As for the fence, one stale read is no evidence.
+    return lacksMark(branch, step) && lacksMark(branch, step);
+  }
+
+  private boolean lacksMark(TenantId branch, Failover step) throws IOException {
+    return copies.openRecords(branch).readMark() < step.getCopy().mark();
+  }
+
   /** A freeze that the repository has lost has a greater epoch than any that the repository has. */
   private boolean precedesPromotion(Failover step, CopyFence fence) throws IOException {
-    long promotionEpoch = repository.open(step.origin()).getState().standby().epoch();
+    StandbyState origin = repository.open(step.origin()).getState().standby();
+    // An origin that has lost the promotion adopts the epoch of the frozen copy.
+    long promotionEpoch = origin.phase() == StandbyState.Phase.PROMOTED ? origin.epoch() : 0;
     return fence.epoch() <= Math.max(promotionEpoch, step.getCopy().epoch());
   }
 
-  private static String describeReadOnlyCopy(boolean rolledBack) {
-    return rolledBack
-        ? "the promoted copy is read-only and lacks its later writes, as after a rollback of the remote HBase; 'tallow standby promote' and a failback continue from these older rows, and the backups keep the writes"
+  private static @Nullable String describeCopy(TenantId branch, Failover step, boolean writable) {
+    if (step.getCopy().rolledBack()) {
+      return Branches.describeRollback(branch);
+    }
+    return writable
+        ? null
         : "the promoted copy is read-only, as after a return to an older copy of the repository";
   }
 

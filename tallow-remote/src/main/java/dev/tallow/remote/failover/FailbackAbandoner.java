@@ -13,21 +13,22 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 
 /**
  * Abandons a failback, also while the repository is full. The copy is then unfrozen without a
- * commit. {@link CopyReconciler} finds it writable before each later step, and records the
- * abandonment once there is space.
+ * commit. {@link CopyReconciler} finds it writable, or finds the abandonment in the {@link
+ * BranchRecords}, before each later step, and commits the abandonment once there is space.
  */
 public record FailbackAbandoner(Repository repository, PromotedCopies copies) {
   private static final String PROBE_PIN = "space-probe";
 
   /**
-   * From each of these, a check of the fence precedes the end of the failback. That of REPLACED may
-   * have passed already, and FREEZING would freeze the copy again.
+   * A writable copy does not end a failback in these phases. The first two expect one, and in
+   * REPLACED the last check of the fence may have passed already.
    */
-  private static final Set<Phase> UNCOMMITTED_PHASES =
-      Set.of(Phase.REVERTING, Phase.FROZEN, Phase.SENDING, Phase.STAGED);
+  private static final Set<Phase> RECORDED_PHASES =
+      Set.of(Phase.REQUESTED, Phase.FREEZING, Phase.REPLACED);
 
   /**
    * Returns the branch's state, or one in phase PROMOTED if the copy is writable without a commit.
@@ -54,7 +55,14 @@ public record FailbackAbandoner(Repository repository, PromotedCopies copies) {
       throws IOException {
     CopyFence fence = copies.findFence(branch.name()).orElse(null);
     Failover step = readStep(branch);
-    if (fence == null || step.getCopy().missing() || !UNCOMMITTED_PHASES.contains(step.phase())) {
+    if (fence == null
+        || step.getCopy().missing()
+        || !step.isActive()
+        || step.phase() == Phase.PROMOTED) {
+      return Optional.empty();
+    }
+    boolean needsRecord = RECORDED_PHASES.contains(step.phase());
+    if (needsRecord && !tryRecordAbandonment(branch, step, precondition)) {
       return Optional.empty();
     }
     TenantId holder = new TenantId(branch.name(), fence.incarnation());
@@ -63,7 +71,8 @@ public record FailbackAbandoner(Repository repository, PromotedCopies copies) {
     if (!fence.promoted() || fence.epoch() < step.getCopy().epoch()) {
       precondition.run();
       copies.unfreezeCopy(holder, epoch);
-      if (Phase.STAGED.isBefore(readStep(branch).phase())) {
+      Phase lastSafePhase = needsRecord ? Phase.REPLACED : Phase.STAGED;
+      if (lastSafePhase.isBefore(readStep(branch).phase())) {
         // The repository has space again, and the failback may end without another check.
         copies.freezeCopy(holder, epoch + 1, branch);
         return Optional.empty();
@@ -75,6 +84,47 @@ public record FailbackAbandoner(Repository repository, PromotedCopies copies) {
             ? step
             : step.applyTrigger(Trigger.PROMOTION_REQUESTED, time);
     return Optional.of(reverting.applyTrigger(Trigger.STEP_ENDED, time));
+  }
+
+  /** Returns false if a server may have ended the failback, or may still end it. */
+  private boolean tryRecordAbandonment(TenantId branch, Failover step, Runnable precondition)
+      throws IOException {
+    BranchRecords records = copies.openRecords(branch);
+    precondition.run();
+    records.recordAbandonment(step.phaseTime());
+    return !records.hasCommitIntent(step.phaseTime()) && readStep(branch).isSameStep(step);
+  }
+
+  /** Whether the failback of {@code step} was abandoned without a commit. */
+  static boolean isAbandoned(BranchRecords records, Failover step) throws IOException {
+    return Phase.PROMOTED.isBefore(step.phase())
+        && step.getCopy().isOfLastFailback(records.readAbandonedPhaseTime());
+  }
+
+  /**
+   * As {@link Branches#completeStep}, but the end of REPLACED and an abandonment exclude each
+   * other: each side writes its record before it reads the other's. An intent stays if the outcome
+   * of its commit is unknown.
+   */
+  public Failover completeUnlessAbandoned(TenantId branch, Failover step, long protectedFrom)
+      throws IOException {
+    Branches branches = new Branches(repository);
+    if (step.phase() != Phase.REPLACED) {
+      return branches.completeStep(branch, step, protectedFrom);
+    }
+    BranchRecords records = copies.openRecords(branch);
+    String intentId = UUID.randomUUID().toString();
+    records.addCommitIntent(step.phaseTime(), intentId);
+    try {
+      Failover current =
+          isAbandoned(records, step) ? step : branches.completeStep(branch, step, protectedFrom);
+      records.removeCommitIntent(step.phaseTime(), intentId);
+      return current;
+    } catch (IOException e) {
+      OverflowPromotions.requireLackOfSpace(e);
+      records.removeCommitIntent(step.phaseTime(), intentId);
+      throw e;
+    }
   }
 
   private Failover readStep(TenantId branch) throws IOException {

@@ -26,14 +26,22 @@ public final class LostBranches {
   private final Cluster cluster;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
-  private Set<TenantId> previousCandidates = Set.of();
+  private Set<ListedCopy> previousCandidates = Set.of();
 
   /** The remote HBase. */
   @FunctionalInterface
   public interface Cluster {
-    /** Lists the tenant ids in the fences of the promoted namespaces. */
-    List<TenantId> listPromotedCopies() throws IOException;
+    /** Lists the promoted namespaces, writable or frozen. */
+    List<ListedCopy> listPromotedCopies() throws IOException;
   }
+
+  /**
+   * A promoted namespace.
+   *
+   * @param holder the tenant id in its fence
+   * @param frozenBranch the incarnation of the branch whose failback froze it, or zero
+   */
+  public record ListedCopy(TenantId holder, long frozenBranch) {}
 
   public LostBranches(
       Repository repository, Cluster cluster, Supplier<Settings> settings, InstantSource clock) {
@@ -48,14 +56,15 @@ public final class LostBranches {
    * running source register the origin first.
    */
   public void recreateBranches(Predicate<String> isOwned) throws IOException {
-    Set<TenantId> candidates = new HashSet<>();
-    for (TenantId holder : listPromotedCopies()) {
+    Set<ListedCopy> candidates = new HashSet<>();
+    for (ListedCopy copy : listPromotedCopies()) {
+      TenantId holder = copy.holder();
       if (isOwned.test(holder.name())
           && SelectionSettings.isIncluded(settings.get(), holder.name())
-          && isLost(holder, repository.listTenants())) {
-        candidates.add(holder);
-        if (previousCandidates.contains(holder) && isLost(holder, repository.refreshTenants())) {
-          createBranch(holder);
+          && isLost(copy, repository.listTenants())) {
+        candidates.add(copy);
+        if (previousCandidates.contains(copy) && isLost(copy, repository.refreshTenants())) {
+          createBranch(copy);
         }
       }
     }
@@ -63,7 +72,7 @@ public final class LostBranches {
   }
 
   /** A site without standbys works while its HBase is down. */
-  private List<TenantId> listPromotedCopies() {
+  private List<ListedCopy> listPromotedCopies() {
     try {
       return cluster.listPromotedCopies();
     } catch (IOException e) {
@@ -73,7 +82,11 @@ public final class LostBranches {
     }
   }
 
-  private boolean isLost(TenantId holder, List<TenantId> tenants) throws IOException {
+  private boolean isLost(ListedCopy copy, List<TenantId> tenants) throws IOException {
+    TenantId holder = copy.holder();
+    if (copy.frozenBranch() != 0) {
+      return isFrozenCopyLost(holder, new TenantId(holder.name(), copy.frozenBranch()), tenants);
+    }
     for (TenantId tenant : tenants) {
       if (tenant.name().equals(holder.name()) && repository.findControls(tenant).isActiveBranch()) {
         return false;
@@ -86,10 +99,37 @@ public final class LostBranches {
     return origin.standby().phase() == StandbyState.Phase.DROPPED;
   }
 
-  /** The branch gets a new id, because a returning source may ship its log as {@code holder}. */
-  private void createBranch(TenantId holder) throws IOException {
+  /**
+   * The applier of a source's id with the copy's name reports a frozen copy until it is dropped.
+   */
+  private boolean isFrozenCopyLost(TenantId holder, TenantId branch, List<TenantId> tenants)
+      throws IOException {
+    if (tenants.contains(branch)) {
+      return false;
+    }
+    for (TenantId tenant : tenants) {
+      if (tenant.name().equals(holder.name())
+          && repository.open(tenant).refresh().standby().phase() != StandbyState.Phase.DROPPED) {
+        return false;
+      }
+    }
+    return !repository.isErased(holder) && !repository.isErased(branch);
+  }
+
+  /**
+   * A writable copy gets a new id, because a returning source may ship its log as the holder. A
+   * frozen one keeps its branch's id, by which a source that has finished the failback refuses the
+   * fence.
+   */
+  private void createBranch(ListedCopy copy) throws IOException {
+    TenantId holder = copy.holder();
     long now = clock.millis();
-    TenantId branch = new TenantId(holder.name(), Math.max(now, holder.incarnation() + 1));
+    TenantId branch =
+        new TenantId(
+            holder.name(),
+            copy.frozenBranch() != 0
+                ? copy.frozenBranch()
+                : Math.max(now, holder.incarnation() + 1));
     new Branches(repository).createOriginlessBranch(branch);
     String message =
         "the repository lacks the promotion of %s and that copy's backups; its fulls continue as tenant %s"

@@ -27,4 +27,6 @@ public interface PromotedCopies {
 
   /** Makes the namespace writable, whether or not it is frozen. */
   void unfreezeCopy(TenantId holder, long epoch) throws IOException;
+
+  BranchRecords openRecords(TenantId branch);
 }

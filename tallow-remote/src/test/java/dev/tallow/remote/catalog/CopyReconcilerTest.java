@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,43 +36,12 @@ import org.junit.jupiter.params.provider.EnumSource;
 class CopyReconcilerTest {
   private static final Settings SETTINGS = new Settings(Map.of());
 
-  private final Namespace namespace = new Namespace();
+  private final MemoryPromotedCopies namespace = new MemoryPromotedCopies();
   private RepositoryFixture fixture;
   private Branches branches;
   private CopyRecords records;
   private CopyReconciler reconciler;
   private TenantId branch;
-
-  /** Accepts every change, so only the reconciler's own conditions prevent one. */
-  static final class Namespace implements PromotedCopies {
-    CopyFence fence = new CopyFence(TENANT.incarnation(), 5, true);
-    OptionalInt tableCount = OptionalInt.of(1);
-
-    @Override
-    public Optional<CopyFence> findFence(String name) {
-      return Optional.ofNullable(fence);
-    }
-
-    @Override
-    public OptionalInt countTables(String name) {
-      return tableCount;
-    }
-
-    @Override
-    public void markPromoted(TenantId holder, long epoch) {
-      unfreezeCopy(holder, epoch);
-    }
-
-    @Override
-    public void freezeCopy(TenantId holder, long epoch, TenantId branch) {
-      fence = new CopyFence(holder.incarnation(), epoch, false);
-    }
-
-    @Override
-    public void unfreezeCopy(TenantId holder, long epoch) {
-      fence = new CopyFence(holder.incarnation(), epoch, true);
-    }
-  }
 
   @BeforeEach
   void promoteTenant(@TempDir Path directory) throws IOException {
@@ -197,6 +165,16 @@ class CopyReconcilerTest {
         .containsOnlyOnce(Event.Type.STANDBY_DATA_LOSS);
     assertThat(getStep().error()).contains("rollback of the remote HBase");
     assertThat(getStep().getCopy().lossCut()).isPositive().isEqualTo(getState().logEnd());
+  }
+
+  @Test
+  void frozenCopyOfAnOriginThatLostItsPromotionIsNoRollback() throws IOException {
+    namespace.freezeCopy(TENANT, 20, branch);
+    fixture.catalog.updateStandby(standby -> StandbyState.INITIAL.withEpoch(20));
+
+    reconcileCopy();
+
+    assertThat(getStep().error()).contains("older copy of the repository");
   }
 
   @Test

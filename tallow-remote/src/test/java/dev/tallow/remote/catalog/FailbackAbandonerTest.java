@@ -20,11 +20,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The repository fills during a failback. */
 class FailbackAbandonerTest {
-  private final CopyReconcilerTest.Namespace namespace = new CopyReconcilerTest.Namespace();
+  private final MemoryPromotedCopies namespace = new MemoryPromotedCopies();
   private final TenantId branch = new TenantId("promoted", 1);
   private Repository repository;
   private Branches branches;
@@ -71,7 +70,7 @@ class FailbackAbandonerTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"REVERTING", "FROZEN", "SENDING", "STAGED"})
+  @EnumSource(names = {"REVERTING", "FROZEN", "SENDING", "STAGED", "REPLACED"})
   void copyBecomesWritableAndStaysSoOnceThereIsSpace(Phase phase) throws IOException {
     fillRepositoryIn(phase);
 
@@ -106,14 +105,70 @@ class FailbackAbandonerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a commit excludes the end of the failback in this phase",
-      withExceptions = IOException.class)
   void copyBecomesWritableAfterTheSourceWasReplaced() throws IOException {
     fillRepositoryIn(Phase.REPLACED);
 
     abandonFailback(() -> {});
 
     assertThat(namespace.fence.promoted()).isTrue();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REQUESTED", "FREEZING"})
+  void failbackEndsBeforeItsFreezeAndTheNextOneProceeds(Phase phase) throws IOException {
+    Failover requested = branches.requestFailback(branch);
+    if (phase == Phase.FREEZING) {
+      branches.completeStep(branch, requested, 0);
+    }
+    isFull = true;
+
+    assertThat(abandonFailback(() -> {}).phase()).isEqualTo(Phase.PROMOTED);
+
+    isFull = false;
+    // A server that checked the copy before the abandonment still commits its step.
+    branches.completeStep(branch, requested, 0);
+    for (int count = 0; count < 2; count++) {
+      assertThat(reconciler.reconcileCopy(branch, readStep())).isFalse();
+      assertThat(namespace.fence.promoted()).isTrue();
+    }
+    assertThat(readStep().phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(reconciler.reconcileCopy(branch, branches.requestFailback(branch))).isTrue();
+  }
+
+  private Failover endFailback() throws IOException {
+    return new FailbackAbandoner(repository, namespace)
+        .completeUnlessAbandoned(branch, readStep(), 1);
+  }
+
+  @Test
+  void serverThatCheckedTheFenceEarlierDoesNotEndAnAbandonedFailback() throws IOException {
+    fillRepositoryIn(Phase.REPLACED);
+    assertThat(reconciler.reconcileCopy(branch, readStep())).isTrue();
+    abandonFailback(() -> {});
+    isFull = false;
+
+    assertThat(endFailback().phase()).isEqualTo(Phase.REPLACED);
+  }
+
+  @Test
+  void copyStaysFrozenWhileAServerCommitsTheEnd() throws IOException {
+    fillRepositoryIn(Phase.REPLACED);
+    namespace.records.afterAbandonmentRead =
+        () -> {
+          assertThatThrownBy(() -> abandonFailback(() -> {})).hasMessageContaining("no space");
+          isFull = false;
+        };
+
+    assertThat(endFailback().phase()).isEqualTo(Phase.PROTECTED);
+
+    assertThat(namespace.fence.promoted()).isFalse();
+  }
+
+  @Test
+  void endThatTheRepositoryRefusedDoesNotBlockTheAbandonment() throws IOException {
+    fillRepositoryIn(Phase.REPLACED);
+    assertThatThrownBy(this::endFailback).isInstanceOf(IOException.class);
+
+    assertThat(abandonFailback(() -> {}).phase()).isEqualTo(Phase.PROMOTED);
   }
 }

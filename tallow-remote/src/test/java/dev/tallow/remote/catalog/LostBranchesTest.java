@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.failover.CopyReconciler;
 import dev.tallow.remote.failover.LostBranches;
+import dev.tallow.remote.failover.LostBranches.ListedCopy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -19,6 +21,8 @@ import org.junit.jupiter.api.io.TempDir;
 class LostBranchesTest {
   private static final TenantId FORGOTTEN = new TenantId("forgotten", 5);
 
+  private List<ListedCopy> listedCopies =
+      List.of(new ListedCopy(TENANT, 0), new ListedCopy(FORGOTTEN, 0));
   private RepositoryFixture fixture;
   private LostBranches lostBranches;
 
@@ -29,10 +33,7 @@ class LostBranchesTest {
     fixture.repository.refreshTenants();
     lostBranches =
         new LostBranches(
-            fixture.repository,
-            () -> List.of(TENANT, FORGOTTEN),
-            () -> new Settings(Map.of()),
-            fixture.clock);
+            fixture.repository, () -> listedCopies, () -> new Settings(Map.of()), fixture.clock);
   }
 
   private void runPasses(int passCount, boolean isOwner) throws IOException {
@@ -66,5 +67,26 @@ class LostBranchesTest {
 
     TenantId branch = fixture.repository.findTenant(TENANT.name()).orElseThrow();
     assertThat(fixture.repository.open(branch).refresh().controls().isActiveBranch()).isTrue();
+  }
+
+  @Test
+  void frozenCopyWithoutATenantGetsItsBranchBackAndCanBePromoted() throws IOException {
+    TenantId branch = new TenantId(FORGOTTEN.name(), 7);
+    listedCopies = List.of(new ListedCopy(TENANT, 9), new ListedCopy(FORGOTTEN, 7));
+    MemoryPromotedCopies copies = new MemoryPromotedCopies();
+    copies.freezeCopy(FORGOTTEN, 3, branch);
+    CopyReconciler reconciler = new CopyReconciler(fixture.repository, copies);
+
+    runPasses(3, true);
+
+    assertThat(fixture.repository.refreshTenants()).containsExactlyInAnyOrder(TENANT, branch);
+    TenantCatalog catalog = fixture.repository.open(branch);
+    reconciler.reconcileCopy(branch, catalog.refresh().controls().failover());
+    assertThat(catalog.refresh().controls().failover().error()).contains("read-only");
+    assertThat(copies.fence.promoted()).isFalse();
+
+    reconciler.reconcileCopy(branch, new Branches(fixture.repository).revertFailback(branch));
+
+    assertThat(copies.fence.promoted()).isTrue();
   }
 }

@@ -23,7 +23,9 @@ import dev.tallow.remote.catalog.CopyRecords;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.failover.CopyMarker;
 import dev.tallow.remote.failover.CopyReconciler;
+import dev.tallow.remote.failover.FailbackAbandoner;
 import dev.tallow.remote.failover.FailoverDeadlines;
 import dev.tallow.remote.failover.PromotedCopies;
 import dev.tallow.remote.full.FailbackSource;
@@ -54,6 +56,8 @@ public final class BranchService {
   private final Branches branches;
   private final CopyRecords records;
   private final CopyReconciler reconciler;
+  private final CopyMarker marker;
+  private final FailbackAbandoner abandoner;
   private final LocalFullWriter fulls;
   private final PromotedFullSlots fullSlots = new PromotedFullSlots();
   private final SnapshotSource snapshots;
@@ -64,8 +68,10 @@ public final class BranchService {
     this.context = context;
     this.branches = new Branches(repository);
     this.records = new CopyRecords(repository);
-    this.reconciler =
-        new CopyReconciler(repository, new HBasePromotedCopies(context.site(), standby));
+    PromotedCopies copies = new HBasePromotedCopies(context.site(), standby);
+    this.reconciler = new CopyReconciler(repository, copies);
+    this.marker = new CopyMarker(repository, copies, context.clock());
+    this.abandoner = new FailbackAbandoner(repository, copies);
     this.deadlines = new FailoverDeadlines(context.clock());
     this.fullProgress =
         new FullProgressReader(context.storage(), repository, context.settings(), context.clock());
@@ -147,6 +153,7 @@ public final class BranchService {
         && reconciler.reconcileCopy(tenant, failover)
         && !failover.getCopy().missing()) {
       branches.maybeStartFull(tenant, context.settings().get());
+      marker.advanceMarkIfDue(tenant);
     }
   }
 
@@ -172,7 +179,8 @@ public final class BranchService {
     Optional<PromotedCopies.CopyFence> fence = reconciler.findFenceForFull(tenant);
     if (fence.isPresent()) {
       LocalFullWriter.Result result = fulls.writeFull(catalog, full.id());
-      if (fence.equals(reconciler.findFenceForFull(tenant))) {
+      // The mark reveals every rollback to a time before this full's cut.
+      if (fence.equals(reconciler.findFenceForFull(tenant)) && marker.advanceMark(tenant)) {
         branches.completeFull(tenant, full.id(), result.stored(), result.storedBytes());
       }
     }
@@ -253,7 +261,7 @@ public final class BranchService {
     if (report.source() != null) {
       records.recordSource(branch, step, report.source(), protectedFrom);
     }
-    Failover current = branches.completeStep(branch, step, protectedFrom);
+    Failover current = abandoner.completeUnlessAbandoned(branch, step, protectedFrom);
     branches.reconcileOrigin(step.origin());
     return new FailoverMethods.ReportReply(!current.isSameStep(step));
   }

@@ -19,6 +19,8 @@ import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.remote.failover.BranchRecords;
+import dev.tallow.remote.failover.LostBranches;
 import dev.tallow.remote.failover.PromotedCopies;
 import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -165,7 +167,6 @@ class ThrottledCopyIT {
   }
 
   @Test
-  @ExpectedToFail(value = "only writable copies are listed", withExceptions = AssertionError.class)
   void frozenCopyIsListedForItsRecovery() throws Exception {
     TenantId holder = new TenantId("forgotten", 1);
     try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
@@ -177,7 +178,34 @@ class ThrottledCopyIT {
 
       copies.freezeCopy(holder, 3, new TenantId(holder.name(), 7));
 
-      assertThat(copies.listPromotedCopies()).contains(holder);
+      assertThat(copies.listPromotedCopies()).contains(new LostBranches.ListedCopy(holder, 7));
+    }
+  }
+
+  @Test
+  void branchRecordsNeverDecreaseAndRefuseALostMark() throws Exception {
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        HBaseStandby standby = new HBaseStandby(site)) {
+      BranchRecords records =
+          new HBasePromotedCopies(site, standby).openRecords(new TenantId("marked", 1));
+      assertThat(records.readMark()).isZero();
+      assertThat(records.advanceMark(0, 200)).isTrue();
+      assertThat(records.advanceMark(200, 300)).isTrue();
+      assertThat(records.advanceMark(200, 250)).isTrue();
+      assertThat(records.advanceMark(301, 400)).isFalse();
+      assertThat(records.readMark()).isEqualTo(300);
+
+      records.recordAbandonment(20);
+      records.recordAbandonment(10);
+      assertThat(records.readAbandonedPhaseTime()).isEqualTo(20);
+
+      records.addCommitIntent(20, "first");
+      records.addCommitIntent(20, "second");
+      records.removeCommitIntent(20, "first");
+      assertThat(records.hasCommitIntent(20)).isTrue();
+      assertThat(records.hasCommitIntent(2)).isFalse();
+      records.removeCommitIntent(20, "second");
+      assertThat(records.hasCommitIntent(20)).isFalse();
     }
   }
 
