@@ -95,6 +95,20 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
   }
 
   @Override
+  public void preSplitRegion(
+      ObserverContext<MasterCoprocessorEnvironment> context, TableName table, byte[] splitRow)
+      throws IOException {
+    runGuarded(() -> waitForCut(table));
+  }
+
+  @Override
+  public void preMergeRegions(
+      ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo[] regions)
+      throws IOException {
+    runGuarded(() -> waitForCut(regions[0].getTable()));
+  }
+
+  @Override
   public void preCreateTable(
       ObserverContext<MasterCoprocessorEnvironment> context,
       TableDescriptor table,

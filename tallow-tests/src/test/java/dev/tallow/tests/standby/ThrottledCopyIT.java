@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.util.concurrent.Futures;
+import com.google.common.collect.Iterables;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
@@ -19,6 +19,7 @@ import dev.tallow.hbase.snapshot.HBaseCutSource;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.plugin.standby.DdlDelayService;
 import dev.tallow.remote.failover.BranchRecords;
 import dev.tallow.remote.failover.LostBranches;
 import dev.tallow.remote.failover.PromotedCopies;
@@ -28,8 +29,11 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -41,6 +45,7 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
@@ -131,7 +136,7 @@ class ThrottledCopyIT {
   @ExpectedToFail(
       value = "a reopened region loses its read point",
       withExceptions = IOException.class)
-  void secondCutSurvivesASplitBeforeItsSnapshot() throws Exception {
+  void secondCutSurvivesAReopenedRegionBeforeItsSnapshot() throws Exception {
     TableName name = TableName.valueOf("altered:t");
     TableDescriptorBuilder table =
         TableDescriptorBuilder.newBuilder(name)
@@ -151,7 +156,8 @@ class ThrottledCopyIT {
                 admin.modifyTable(table.setValue("revision", UUID.randomUUID().toString()).build());
               } else if (secondCutReadCount.incrementAndGet() == 2) {
                 byte[] region = admin.getRegions(name).get(0).getRegionName();
-                Futures.getUnchecked(admin.splitRegionAsync(region, KEY));
+                admin.unassign(region);
+                admin.assign(region);
               }
             } catch (IOException e) {
               throw new UncheckedIOException(e);
@@ -164,6 +170,47 @@ class ThrottledCopyIT {
 
       assertThat(source.takeCut("altered", 0).tables()).hasSize(1);
     }
+  }
+
+  @Test
+  @Timeout(value = 5, unit = TimeUnit.MINUTES)
+  void requestedSplitsAndMergesWaitForTheSnapshot() throws Exception {
+    TableName name = TableName.valueOf("resized:t");
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create("resized").build());
+      admin.createTable(
+          TableDescriptorBuilder.newBuilder(name)
+              .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY))
+              .build(),
+          new byte[][] {KEY});
+      byte[][] regions =
+          admin.getRegions(name).stream().map(RegionInfo::getRegionName).toArray(byte[][]::new);
+
+      assertRequestIsDelayed(admin, name, () -> admin.mergeRegionsAsync(regions, false).get());
+      byte[] merged = Iterables.getOnlyElement(admin.getRegions(name)).getRegionName();
+      assertRequestIsDelayed(admin, name, () -> admin.splitRegionAsync(merged, KEY).get());
+
+      assertThat(admin.getRegions(name)).hasSize(2);
+    }
+  }
+
+  private static void assertRequestIsDelayed(Admin admin, TableName table, Callable<Void> request)
+      throws Exception {
+    String namespace = table.getNamespaceAsString();
+    List<String> qualifiers = List.of(table.getQualifierAsString());
+    FutureTask<Void> task = new FutureTask<>(request);
+    DdlDelayService.requestDelay(admin, namespace, qualifiers);
+    try {
+      new Thread(task, "delayed-request").start();
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () -> DdlDelayService.requestDelay(admin, namespace, qualifiers).waitingTables(),
+              qualifiers::equals);
+    } finally {
+      DdlDelayService.requestDelay(admin, namespace, List.of());
+    }
+    task.get();
   }
 
   @Test
