@@ -197,6 +197,10 @@ public record Failover(
         copy);
   }
 
+  public Failover withSyncPoint(long time) {
+    return new Failover(origin, time, phase, phaseTime, backupId, protectedFrom, error, copy);
+  }
+
   public Failover withBackup(String newBackupId) {
     return new Failover(
         origin, syncPoint, phase, phaseTime, newBackupId, protectedFrom, error, copy);

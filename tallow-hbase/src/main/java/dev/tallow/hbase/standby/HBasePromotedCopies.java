@@ -7,6 +7,7 @@ import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.failover.BranchRecords;
 import dev.tallow.remote.failover.LostBranches;
 import dev.tallow.remote.failover.PromotedCopies;
+import dev.tallow.remote.standby.StandbyCluster;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,6 +51,11 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
           ? OptionalInt.of(HBaseReplica.listTables(admin, namespace).size())
           : OptionalInt.empty();
     }
+  }
+
+  @Override
+  public long readAppliedTime(String namespace) throws IOException {
+    return standby.inspect(namespace).map(StandbyCluster.Holder::mark).orElse(0L);
   }
 
   @Override

@@ -127,14 +127,15 @@ public final class Branches {
       Controls.Divergence open, Failover failover, CatalogUpdate update) {
     CatalogState state = update.getState();
     if (state.controls().divergences().contains(open)) {
+      long lastEpoch = Math.max(state.standby().epoch(), failover.getCopy().epoch());
+      long from = Math.min(open.from(), failover.syncPoint());
       update.setControls(
           state
               .controls()
               .withDivergence(
-                  new Controls.Divergence(open.branch(), open.from(), failover.protectedFrom())));
-      update.add(
-          new CatalogChange.SetStandby(
-              StandbyState.INITIAL.withEpoch(state.standby().epoch() + 1)));
+                  new Controls.Divergence(
+                      open.branch(), from, failover.protectedFrom(), lastEpoch)));
+      update.add(new CatalogChange.SetStandby(StandbyState.INITIAL.withEpoch(lastEpoch + 1)));
     }
   }
 

@@ -40,8 +40,13 @@ public record Controls(
    * The source's writes in {@code (from, to)} never reached the promoted copy.
    *
    * @param to {@link Long#MAX_VALUE} until the failback
+   * @param lastEpoch the greatest epoch of that copy's fences once it has failed back, or zero
    */
-  public record Divergence(TenantId branch, long from, long to) {
+  public record Divergence(TenantId branch, long from, long to, long lastEpoch) {
+    public Divergence(TenantId branch, long from, long to) {
+      this(branch, from, to, 0);
+    }
+
     public boolean contains(long cut) {
       return from < cut && cut < to;
     }

@@ -82,8 +82,10 @@ public final class CopyRecords {
   /**
    * Reports a rollback of the remote HBase, exempts the existing fulls from thinning, and abandons
    * a running failback. Does nothing if the record of the copy has changed since {@code step}.
+   *
+   * @param syncPoint the copy still has every write of its origin up to this time
    */
-  public void recordRollback(TenantId branch, Failover step) throws IOException {
+  public void recordRollback(TenantId branch, Failover step, long syncPoint) throws IOException {
     changeStep(
         branch,
         step,
@@ -97,7 +99,13 @@ public final class CopyRecords {
               Event.Type.STANDBY_DATA_LOSS,
               "a rollback of the remote HBase has removed the promoted copy's later writes; "
                   + describeBackups(state, failover));
-          Failover rolledBack = failover.withCopy(failover.getCopy().withRollback(state.logEnd()));
+          update.add(
+              new CatalogChange.SetStandby(
+                  state.standby().withProgress(syncPoint, syncPoint, StandbyState.Replica.NONE)));
+          Failover rolledBack =
+              failover
+                  .withSyncPoint(syncPoint)
+                  .withCopy(failover.getCopy().withRollback(state.logEnd()));
           if (failover.phase() == Phase.PROMOTED) {
             Branches.setFailover(update, rolledBack.withError(Branches.describeRollback(branch)));
           } else {

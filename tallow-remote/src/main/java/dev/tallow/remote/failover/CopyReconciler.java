@@ -89,7 +89,7 @@ public final class CopyReconciler {
       records.recordPresence(branch, step);
     }
     if (isRolledBack(branch, step, fence)) {
-      records.recordRollback(branch, step);
+      records.recordRollback(branch, step, readSyncPoint(branch, step, fence));
       return false;
     }
     if (isChangingFence(step)) {
@@ -129,16 +129,28 @@ public final class CopyReconciler {
     return lacksMark(branch, step) && lacksMark(branch, step);
   }
 
+  /** A copy that is a standby again may also lack writes from before its promotion. */
+  private long readSyncPoint(TenantId branch, Failover step, CopyFence fence) throws IOException {
+    if (fence.promoted() || fence.epoch() > getPromotionEpoch(step)) {
+      return step.syncPoint();
+    }
+    long appliedTime = Math.max(copies.readAppliedTime(branch.name()), step.origin().incarnation());
+    return Math.min(step.syncPoint(), appliedTime);
+  }
+
   private boolean lacksMark(TenantId branch, Failover step) throws IOException {
     return copies.openRecords(branch).readMark() < step.getCopy().mark();
   }
 
   /** A freeze that the repository has lost has a greater epoch than any that the repository has. */
   private boolean precedesPromotion(Failover step, CopyFence fence) throws IOException {
+    return fence.epoch() <= Math.max(getPromotionEpoch(step), step.getCopy().epoch());
+  }
+
+  /** Returns zero if the origin has lost the promotion, and may have the frozen copy's epoch. */
+  private long getPromotionEpoch(Failover step) throws IOException {
     StandbyState origin = repository.open(step.origin()).getState().standby();
-    // An origin that has lost the promotion adopts the epoch of the frozen copy.
-    long promotionEpoch = origin.phase() == StandbyState.Phase.PROMOTED ? origin.epoch() : 0;
-    return fence.epoch() <= Math.max(promotionEpoch, step.getCopy().epoch());
+    return origin.phase() == StandbyState.Phase.PROMOTED ? origin.epoch() : 0;
   }
 
   private static @Nullable String describeCopy(TenantId branch, Failover step, boolean writable) {

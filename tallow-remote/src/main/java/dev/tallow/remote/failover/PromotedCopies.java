@@ -19,6 +19,9 @@ public interface PromotedCopies {
   /** Returns empty if the namespace is missing. */
   OptionalInt countTables(String namespace) throws IOException;
 
+  /** Returns the time up to which an applier has marked the namespace as applied, or zero. */
+  long readAppliedTime(String namespace) throws IOException;
+
   /** Gives a namespace without a fence that of a promoted copy, without interrupting its writes. */
   void markPromoted(TenantId holder, long epoch) throws IOException;
 

@@ -72,6 +72,12 @@ final class CopyVerifier {
     if (holder == null || holder.incarnation() != tenant.incarnation() || !holder.promoted()) {
       return false;
     }
+    // A rollback of the remote HBase can bring back the fence of a promotion that has failed back.
+    if (catalog.getState().controls().divergences().stream()
+        .anyMatch(
+            divergence -> divergence.lastEpoch() >= holder.epoch() && divergence.lastEpoch() > 0)) {
+      return false;
+    }
     context.cluster().publishFence(tenant.name());
     StandbyControl.recordPromotion(catalog, standby.epoch(), context.clock().millis());
     return true;

@@ -35,19 +35,20 @@ class ErasedStandbysTest {
                           0)));
 
   @Test
-  void emptyNamespaceThatAppearsAfterTheErasureIsDropped(@TempDir Path directory) throws Exception {
+  void namespaceThatAppearsAfterTheErasureIsDropped(@TempDir Path directory) throws Exception {
     RepositoryFixture fixture = new RepositoryFixture(directory);
     fixture.completeFull();
-    ErasedStandbys.dropEmptyNamespaces(fixture.repository, cluster);
+    ErasedStandbys.dropNamespaces(fixture.repository, cluster);
     assertThat(erasedStandbys).isEmpty();
 
     new Eraser(fixture.repository, fixture.storage, tenant -> {}, tenant -> {}).eraseTenant(TENANT);
     tables.add(RepositoryFixture.TABLE);
-    ErasedStandbys.dropEmptyNamespaces(fixture.repository, cluster);
-    assertThat(erasedStandbys).isEmpty();
+    ErasedStandbys.dropNamespaces(fixture.repository, cluster);
+    assertThat(erasedStandbys).containsExactly(TENANT);
 
+    erasedStandbys.clear();
     tables.clear();
-    ErasedStandbys.dropEmptyNamespaces(fixture.repository, cluster);
+    ErasedStandbys.dropNamespaces(fixture.repository, cluster);
     assertThat(erasedStandbys).containsExactly(TENANT);
   }
 }

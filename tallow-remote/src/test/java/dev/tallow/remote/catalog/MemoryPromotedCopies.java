@@ -14,6 +14,13 @@ final class MemoryPromotedCopies implements PromotedCopies {
   OptionalInt tableCount = OptionalInt.of(1);
   final MemoryBranchRecords records = new MemoryBranchRecords();
 
+  long appliedTime;
+
+  @Override
+  public long readAppliedTime(String name) {
+    return appliedTime;
+  }
+
   @Override
   public BranchRecords openRecords(TenantId branch) {
     return records;

@@ -63,7 +63,7 @@ public final class RecoveryService {
     tasks.repeat(
         "standby-erasure",
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
-        () -> ErasedStandbys.dropEmptyNamespaces(repository, standby));
+        () -> ErasedStandbys.dropNamespaces(repository, standby));
     NamespaceAdopter adopter =
         new NamespaceAdopter(
             repository, new UnfencedNamespaces(context.site()), restores, context.settings());
