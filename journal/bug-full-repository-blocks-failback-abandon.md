@@ -7,4 +7,4 @@
 - **Fix for `requested`, `freezing` and `replaced`.** A writable fence does not stop these, so the request first records the abandonment in table `hbase:tallow_standby`, which every step reads too. A server writes an intent there before it commits the end of `replaced`, and then reads the abandonment. The request reads the intents after its own write, and fails if it finds one.
 - **Cost.** A repeated request in `reverting` makes two commits. If a server dies within its commit of that end while the repository is full, the request fails until there is space. Nothing distinguishes that server from a paused one whose commit would discard the copy's new writes.
 - **Test.** `FailbackAbandonerTest`.
-- **On a running cluster:** The first tester's script passes. So do abandonments in `requested` and `replaced` under an HDFS quota.
+- **On a running cluster:** The first tester's script passed with the first fix. Abandonments in `requested` and `replaced` passed under an HDFS quota.
