@@ -125,13 +125,17 @@ public final class CopyReconciler {
         && precedesPromotion(step, fence)) {
       return true;
     }
+    if (!lacksMark(branch, step)) {
+      return false;
+    }
     // As for the fence, one stale read is no evidence.
-    return lacksMark(branch, step) && lacksMark(branch, step);
+    return lacksMark(branch, step);
   }
 
-  /** A copy that is a standby again may also lack writes from before its promotion. */
+  /** A copy from before this promotion may also lack writes of the origin. */
   private long readSyncPoint(TenantId branch, Failover step, CopyFence fence) throws IOException {
-    if (fence.promoted() || fence.epoch() > getPromotionEpoch(step)) {
+    long promotionEpoch = getPromotionEpoch(step);
+    if (fence.promoted() ? fence.epoch() >= promotionEpoch : fence.epoch() > promotionEpoch) {
       return step.syncPoint();
     }
     long appliedTime = Math.max(copies.readAppliedTime(branch.name()), step.origin().incarnation());

@@ -65,6 +65,18 @@ class RolledBackFenceTest {
         .isEqualTo(syncPoint - 1);
   }
 
+  @Test
+  void copyOfAnEarlierPromotionGetsItsOwnSyncPoint() throws IOException {
+    new CopyRecords(fixture.repository).recordMark(branch, 1);
+    MemoryPromotedCopies copies = new MemoryPromotedCopies();
+    copies.unfreezeCopy(TENANT, PROMOTION_EPOCH - 1);
+    copies.appliedTime = syncPoint - 1;
+
+    new CopyReconciler(fixture.repository, copies).reconcileCopy(branch, readStep());
+
+    assertThat(readStep().syncPoint()).isEqualTo(syncPoint - 1);
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {PROMOTION_EPOCH, LAST_BRANCH_EPOCH})
   void fenceOfAFinishedPromotionIsALossAndNoPromotion(long fenceEpoch) throws Exception {
