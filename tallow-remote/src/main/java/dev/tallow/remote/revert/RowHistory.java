@@ -105,15 +105,12 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
     Set<Cell> keys = new TreeSet<>(ColumnIndex.COLUMN_ORDER);
     Stream.of(earlier, revertedLog, laterLog, oversizedColumns).forEach(keys::addAll);
     List<Column> columns = new ArrayList<>();
-    List<Cell> rowDeletes =
-        clearedFamilies.isEmpty() ? List.of() : listRowDeletes(laterLog, schemas);
+    List<Cell> rowDeletes = listRowDeletes(laterLog, schemas);
     for (Cell key : keys) {
       List<Cell> columnLog = new ArrayList<>(laterCells.listCells(key.family(), key.qualifier()));
-      if (clearedFamilies.contains(key.family())) {
-        rowDeletes.stream()
-            .filter(cell -> schemas.apply(cell.commitTime()).findFamily(key.family()).isEmpty())
-            .forEach(columnLog::add);
-      }
+      rowDeletes.stream()
+          .filter(cell -> schemas.apply(cell.commitTime()).findFamily(key.family()).isEmpty())
+          .forEach(columnLog::add);
       Column column =
           new Column(
               key.family(),

@@ -14,10 +14,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongFunction;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Rows whose table changes its families at the time 55, in the range (50, 100]. */
+/** Rows whose table changes its families in or after the range (50, 100]. */
 class RevertSchemaChangeTest {
   private static final byte[] ROW = {'r'};
   private static final ColumnPlanner.Bounds BOUNDS =
@@ -79,6 +80,26 @@ class RevertSchemaChangeTest {
             List.of());
 
     assertThat(history.columns()).hasSize(expectedCount);
+  }
+
+  /** Family e is dropped after the range, and a revert of that drop has created it again. */
+  @Test
+  void rowDeleteAlsoAppliesToAFamilyThatWasDroppedAfterTheRange() throws IOException {
+    TableSchema schema = createSchema("de", false);
+    RowHistory history =
+        createHistory(
+            List.of(createCell('e', CellType.PUT, 10, 0)),
+            List.of(createCell('e', CellType.DELETE_COLUMN, 60, 60)),
+            List.of(createCell('d', CellType.DELETE_FAMILY, 105, 105)),
+            time -> time < 102 ? schema : createSchema("d", false),
+            List.of());
+
+    RowRevert plan = ColumnPlanner.planRow(history, RevertTarget.CurrentRow.EMPTY, schema, BOUNDS);
+
+    assertThat(plan.columns())
+        .extracting(ColumnRevert::outcome)
+        .containsExactly(ColumnRevert.Outcome.LATER_WRITE);
+    assertThat(plan.hasWrites()).isFalse();
   }
 
   private static RowHistory createHistory(
