@@ -166,6 +166,7 @@ class HookSafetyTest {
             NamespaceDescriptor.create("a").build(),
             TableDescriptorBuilder.newBuilder(table).build(),
             RegionInfoBuilder.newBuilder(table).build(),
+            new RegionInfo[] {RegionInfoBuilder.newBuilder(table).build()},
             new SnapshotDescription("snapshot"),
             new UserPermission("user", Permission.newBuilder("a").build()))
         .filter(Primitives.wrap(type)::isInstance)
