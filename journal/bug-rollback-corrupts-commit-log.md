@@ -5,6 +5,6 @@
 - **Cause.** Both histories use the same names, and the delete was unconditional. Only a process that applied the deleted commit can repair the hole.
 - **Fix.** On HDFS and in a directory, a trimmer creates a directory under `.staging/`, checks that its checkpoint is still stored, and renames the obsolete objects into it. An older copy lacks that directory, so a late rename does nothing.
 - **Open on S3,** which has no rename. `If-Match` does not help, because the copy's object has the same content. Skipping the hole would lose acknowledged commits after real damage. Each commit could repeat its parent's changes, which doubles every log.
-- **Also open,** on every store: a rollback and another writer's commit both fall [within 250 ms of a create](log-trimming-after-rollback.md#result). A trial in which `confirmCommit` always reads the commit again passed this case's test and the commit log's other unit tests. It adds a read to every commit of both sites, and was not adopted, because the simulation and the cluster tests were not run with it.
-- **Cost.** Two more NameNode calls for each checkpoint.
-- **Test.** `CommitLogRollbackTest.lateDeletionOnAFileSystemLeavesTheOlderCopyWhole` and `ObjectStoreContractIT.deletionTakesEffectOnlyWhileItsTrashDirectoryExists`. For S3, `CommitLogRollbackTest.writerThatDiesAfterALateDeletionPreservesTheOlderState` is expected to fail, and for the 250 ms, `writerWhoseCommitWasReplacedWithoutAPauseCanCommitTwiceMore`.
+- **Also fixed,** on every store: a rollback and another writer's commit both fell [within 250 ms of a create](log-trimming-after-rollback.md#result). `confirmCommit` now always reads the commit again.
+- **Cost.** Two more NameNode calls for each checkpoint, and one read for each commit.
+- **Test.** `CommitLogRollbackTest.lateDeletionOnAFileSystemLeavesTheOlderCopyWhole` and `ObjectStoreContractIT.deletionTakesEffectOnlyWhileItsTrashDirectoryExists`. For S3, `CommitLogRollbackTest.writerThatDiesAfterALateDeletionPreservesTheOlderState` is expected to fail. `writerWhoseCommitWasReplacedWithoutAPauseCanCommitTwiceMore` covers the 250 ms.

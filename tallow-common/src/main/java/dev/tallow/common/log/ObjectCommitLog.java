@@ -5,7 +5,6 @@ import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.UnknownOutcomeException;
-import dev.tallow.common.work.PauseDetector;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.InstantSource;
@@ -135,10 +134,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       Checkpoint<S> next = applyCommit(head, decoded);
       boolean created;
       try {
-        PauseDetector pauseDetector = new PauseDetector(clock);
         created = store.create(name, content);
         if (created) {
-          if (confirmCommit(new Replay<>(head, List.of(decoded), next), content, pauseDetector)) {
+          if (confirmCommit(new Replay<>(head, List.of(decoded), next), content)) {
             return next.toVersioned();
           }
           strays.addUnconfirmed(version);
@@ -162,8 +160,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   }
 
   /** Whether a listing shows that the commit just created follows the cached head. */
-  private boolean confirmCommit(Replay<S, C> replay, byte[] content, PauseDetector pauseDetector)
-      throws IOException {
+  private boolean confirmCommit(Replay<S, C> replay, byte[] content) throws IOException {
     long version = replay.head().version();
     LogListing listing = readListing();
     if (listing.getFloor() >= version
@@ -172,8 +169,8 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         || !Objects.equals(cachedFingerprint, listing.findFingerprint(version - 1))) {
       return false;
     }
-    // After a rollback during a pause, the listed commit may be another writer's.
-    if (pauseDetector.hasPaused() && !isHeadCommitStored(replay.head())) {
+    // After a rollback, the listed commit may be another writer's.
+    if (!isHeadCommitStored(replay.head())) {
       return false;
     }
     updateCache(replay, listing);

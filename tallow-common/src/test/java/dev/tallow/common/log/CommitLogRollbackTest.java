@@ -134,9 +134,6 @@ class CommitLogRollbackTest extends CommitLogTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a writer does not read its commit again if it confirms it within 250 ms",
-      withExceptions = CorruptObjectException.class)
   void writerWhoseCommitWasReplacedWithoutAPauseCanCommitTwiceMore() throws IOException {
     CommitLog<State, Operation> writer = appendReplacedCommit(0);
 
