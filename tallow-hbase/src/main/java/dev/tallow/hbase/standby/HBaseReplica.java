@@ -11,6 +11,7 @@ import dev.tallow.hbase.DeferredSettings;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.NamespaceTables;
+import dev.tallow.hbase.OwnerGrants;
 import dev.tallow.hbase.RegionProbes;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
@@ -133,7 +134,7 @@ final class HBaseReplica implements StandbyReplica {
       TableDescriptor table = admin.getDescriptor(name);
       TableDescriptor adapted = createAdapter().adaptExistingTable(table, table, purpose);
       if (!adapted.equals(table)) {
-        admin.modifyTable(adapted);
+        OwnerGrants.modifyTable(admin, adapted);
       }
     }
   }
@@ -230,7 +231,8 @@ final class HBaseReplica implements StandbyReplica {
     schemas.remove(schema.name());
     try (Admin admin = openAdmin()) {
       if (admin.tableExists(qualify(schema.name()))) {
-        admin.modifyTable(
+        OwnerGrants.modifyTable(
+            admin,
             createAdapter()
                 .adaptExistingTable(
                     admin.getDescriptor(qualify(schema.name())),

@@ -38,6 +38,25 @@ abstract class GrantCases extends RestoreScenarioBase {
 
   @Test
   @Order(1)
+  void standbyLacksARevokedOwnersGrantAfterAChangeOfTheTracker() throws Exception {
+    ComparedTenant tenant = new ComparedTenant(source, client, "tracked", "t");
+    tenant.putCell("t", "row", "a", 1);
+    TableName table = tenant.getTable("t");
+    setOwner(table, "ann");
+    admin.revoke(
+        new UserPermission(
+            "ann", Permission.newBuilder(table).withActions(Permission.Action.values()).build()));
+    tenant.recordSyncedCut();
+
+    admin.modifyTableStoreFileTracker(table, "FILE");
+    tenant.recordSyncedCut();
+
+    assertThat(listSourceGrants(table)).noneMatch(GrantCases::isOwnerGrant);
+    assertThat(listGrants("tracked")).noneMatch(GrantCases::isOwnerGrant);
+  }
+
+  @Test
+  @Order(1)
   void onlyTheRevertThatCreatesATableRestoresItsGrants() throws Exception {
     ComparedTenant tenant = new ComparedTenant(source, client, "regranted", "t");
     TableName table = tenant.getTable("t");
