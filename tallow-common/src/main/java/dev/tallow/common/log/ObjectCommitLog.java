@@ -50,7 +50,6 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private final LogFiles<S, C> files;
   private final String directory;
   private final StateMachine<S, C> machine;
-  private final InstantSource clock;
   private final LogTrimmer trimmer;
   private final CommitCopies<S, C> copies;
   private final LogHistory<S, C> history;
@@ -98,7 +97,6 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     this.directory = directory;
     this.machine = machine;
     this.strays = new StrayDetector<>(files, machine, clock);
-    this.clock = clock;
     this.trimmer = new LogTrimmer(store, directory, clock);
     this.copies = new CommitCopies<>(store, files, directory);
     this.history = new LogHistory<>(createInitialCheckpoint(), this::applyCommit);
