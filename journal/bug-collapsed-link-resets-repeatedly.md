@@ -7,5 +7,5 @@
 - **Cost:** After an idle period, the first round trip of a burst carries at most 256 KiB per server.
 - **Test:** `ServerSessionTest.aSessionOnACollapsedLinkQueuesOnlyWhatItCanDeliverWithinTheTimeout`, in simulated time. Before, 2,572,894 bytes were queued.
 
-The socket test also counted the bytes that were in the emulator when the rate fell: between 0 and 5.8 MB, which no sender can take back.
-It now counts the later bytes alone, and its limit is lower by the emulator's nominal 4.5 MB. It still depends on real time: 3.5 MB are 14 s.
+The socket test is unchanged. It also counts the bytes that are in the emulator when the rate falls, between 0 and 5.8 MB, so it still depends on real time.
+A reviewer (a model) rejected a version without them as less strict.

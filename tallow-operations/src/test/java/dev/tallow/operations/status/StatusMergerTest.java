@@ -488,7 +488,10 @@ class StatusMergerTest {
   @Test
   void lostTenantIsNotStalledAfterItsRemoval() {
     RemoteTenant removed = newCatalog("newer", OLD, OLD, null, Controls.NONE, true);
-
+    Status.Tenant lost =
+        merge(newSource(true), newCatalog("newer", OLD, OLD, null)).tenants().get(0);
+    assertThat(lost.state()).isEqualTo(State.STALLED);
+    assertThat(lost.nextStep()).contains("tallow tenant remove newer");
     Status.Tenant tenant = merge(newSource(true), removed).tenants().get(0);
 
     assertThat(tenant.state()).isEqualTo(State.PAUSED);

@@ -189,7 +189,7 @@ class MasterJournalTest {
     DISCONNECTED_MASTER.set(300);
     former.append(Kind.DISABLE_TABLE, TABLE);
     DISCONNECTED_MASTER.set(0);
-    waitForWrites(former);
+    waitForWrites(former, Duration.ofSeconds(10));
 
     startMaster(301, false);
 
@@ -251,8 +251,12 @@ class MasterJournalTest {
   }
 
   private static void waitForWrites(MasterJournal journal) {
+    waitForWrites(journal, Duration.ofMinutes(2));
+  }
+
+  private static void waitForWrites(MasterJournal journal, Duration timeout) {
     await()
-        .atMost(Duration.ofMinutes(2))
+        .atMost(timeout)
         .ignoreExceptions()
         .until(() -> journal.takeSample(SampleService.Purpose.CAPTURE) != null);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.reflect.Reflection;
 import dev.tallow.remote.standby.ErasedStandbys;
 import dev.tallow.remote.standby.StandbyCluster;
+import java.lang.reflect.InvocationHandler;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -14,6 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ErasedStandbysTest {
   private final Set<String> tables = new HashSet<>();
@@ -33,6 +36,40 @@ class ErasedStandbysTest {
                           0,
                           StandbyCluster.Target.NONE,
                           0)));
+
+  @ParameterizedTest
+  @CsvSource({"0, true, 0", "0, false, 7", "1, false, 0"})
+  void promotedFrozenOrNewerCopyStays(
+      long incarnationOffset, boolean promoted, long frozenBranch, @TempDir Path directory)
+      throws Exception {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    new Eraser(fixture.repository, fixture.storage, tenant -> {}, tenant -> {}).eraseTenant(TENANT);
+    StandbyCluster.Holder holder =
+        new StandbyCluster.Holder(
+            TENANT.incarnation() + incarnationOffset,
+            2,
+            promoted,
+            Set.of(RepositoryFixture.TABLE),
+            0,
+            StandbyCluster.Target.NONE,
+            frozenBranch);
+    List<String> calledMethods = new ArrayList<>();
+    StandbyCluster remote =
+        Reflection.newProxy(
+            StandbyCluster.class,
+            (proxy, method, arguments) -> {
+              if (method.isDefault()) {
+                return InvocationHandler.invokeDefault(proxy, method, arguments);
+              }
+              calledMethods.add(method.getName());
+              return Optional.of(holder);
+            });
+
+    ErasedStandbys.dropNamespaces(fixture.repository, remote);
+
+    assertThat(calledMethods).containsOnly("inspect");
+  }
 
   @Test
   void namespaceThatAppearsAfterTheErasureIsDropped(@TempDir Path directory) throws Exception {

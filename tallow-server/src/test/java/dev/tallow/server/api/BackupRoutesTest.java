@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,11 +82,11 @@ class BackupRoutesTest {
     assertThat(requests).extracting(BarrierRequests.Request::tenant).containsExactly("acme");
     var result = new BarrierRequests.Result(requests.get(0), barrierTime);
     assertThat(seals.answerPoll(new BarrierRequests.Poll(List.of(result))).requests()).isEmpty();
-    polls.take().run();
+    polls.poll(2, TimeUnit.MINUTES).run();
     assertThat(incremental).isNotDone();
 
     catalog.appendSegments(List.of(Segment.ofIdle(requestTime + 20_000, barrierTime)), 0);
-    polls.take().run();
+    polls.poll(2, TimeUnit.MINUTES).run();
     assertThat(incremental.join().cut()).isEqualTo(barrierTime);
   }
 

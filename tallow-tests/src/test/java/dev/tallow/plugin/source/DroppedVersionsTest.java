@@ -116,16 +116,21 @@ class DroppedVersionsTest extends LoggedRegionFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"20000, 1, false", "20000, 1, true", "9, 8388608, false"})
+  @CsvSource({
+    "20000, 2, 1, false",
+    "20000, 2, 1, true",
+    "20000, 20000, 1, false",
+    "9, 2, 8388608, false"
+  })
   void oneFlushOrCompactionDropsEveryReplacedVersion(
-      int columnCount, int valueLength, boolean compacts) throws IOException {
+      int columnCount, int rowWidth, int valueLength, boolean compacts) throws IOException {
     openRegion(1);
     for (int version = 1; version <= 2; version++) {
       Put[] puts = new Put[columnCount];
       for (int index = 0; index < columnCount; index++) {
         byte[] value = version == 1 ? KEY : new byte[valueLength];
         puts[index] =
-            new Put(Bytes.toBytes(index / 2))
+            new Put(Bytes.toBytes(index / rowWidth))
                 .addColumn(KEY, Bytes.toBytes(index), now + version, value)
                 .setDurability(Durability.SYNC_WAL)
                 .setTTL(version == 1 ? NO_TTL : DAY_MILLIS);

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -122,7 +123,8 @@ abstract class LoggedRegionFixture {
 
   void waitForResets() throws IOException {
     await().atMost(Duration.ofMinutes(2)).until(() -> listPendingLosses().isEmpty());
-    assertThat(control.listLosses("")).isEmpty();
+    // Not an AssertionError, which an expected failure would accept.
+    checkState(control.listLosses("").isEmpty(), "losses: %s", control.listLosses(""));
   }
 
   Set<String> listPendingLosses() throws IOException {

@@ -133,7 +133,6 @@ class UnloggedVersionsTest extends LoggedRegionFixture {
     assertRestoreAfterDays(2, log.listCells());
   }
 
-  /** Under the default rules, both puts have the same timestamp. */
   @Test
   @ExpectedToFail(
       value = "a background thread logs the resets after the flush has committed",
@@ -162,6 +161,7 @@ class UnloggedVersionsTest extends LoggedRegionFixture {
     assertRestoreAfterDays(2, loggedCells);
   }
 
+  /** Under the default rules, both puts have the same timestamp. */
   private void replacePut(boolean newVersionBehavior, boolean separateFiles) throws IOException {
     openRegion(
         ColumnFamilyDescriptorBuilder.newBuilder(KEY).setNewVersionBehavior(newVersionBehavior));

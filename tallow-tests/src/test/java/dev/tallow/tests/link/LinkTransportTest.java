@@ -185,8 +185,8 @@ class LinkTransportTest {
     callers.submit(() -> retryEcho(client, tenant, payload));
     await().atMost(TIMEOUT).until(() -> rig.toRemote.getDeliveredBytes() > 60_000_000);
     rig.setConditions(2, 80);
-    long startBytes = rig.toRemote.getEnqueuedBytes();
-    await().atMost(TIMEOUT).until(() -> rig.toRemote.getEnqueuedBytes() > startBytes + 200_000);
+    long startBytes = rig.toRemote.getDeliveredBytes();
+    await().atMost(TIMEOUT).until(() -> rig.toRemote.getDeliveredBytes() > startBytes + 200_000);
     Query query = new Query("log", 0);
     await()
         .atMost(TIMEOUT)
@@ -194,9 +194,8 @@ class LinkTransportTest {
         .until(
             () ->
                 client.call(ECHO, tenant, TrafficClass.LIVE_LOG, query, new byte[50_000]) != null);
-    // The window held up to 25 MB when the link slowed, and at most 8 MB may precede the log. Of
-    // those, 4.5 MB are the emulator's 90 ms of queue and delay, whose actual fill level varies.
-    assertThat(rig.toRemote.getEnqueuedBytes() - startBytes).isLessThan(8_000_000 - 4_500_000);
+    // The window held up to 25 MB when the link slowed.
+    assertThat(rig.toRemote.getDeliveredBytes() - startBytes).isLessThan(8_000_000);
   }
 
   private long getFullBytes() {

@@ -16,7 +16,6 @@ public final class Bottleneck {
   private boolean up;
   private double bytesPerNano = 1;
   private long delayNanos;
-  private long enqueuedBytes;
   private long idleAtNanos = System.nanoTime();
 
   public synchronized void configure(boolean isUp, double mbps, long rttMs) {
@@ -61,7 +60,6 @@ public final class Bottleneck {
       waitUntilUp();
       departure = Math.max(idleAtNanos, System.nanoTime()) + (long) (byteCount / bytesPerNano);
       idleAtNanos = departure;
-      enqueuedBytes += byteCount;
       arrival = departure + delayNanos;
     }
     sleepUntil(departure - QUEUE_NANOS);
@@ -73,11 +71,6 @@ public final class Bottleneck {
     sleepUntil(arrivalNanos);
     waitUntilUp();
     deliveredBytes.addAndGet(byteCount);
-  }
-
-  /** Returns the bytes that have been delivered, or are in flight. */
-  public synchronized long getEnqueuedBytes() {
-    return enqueuedBytes;
   }
 
   public long getDeliveredBytes() {
