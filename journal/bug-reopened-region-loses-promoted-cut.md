@@ -5,4 +5,4 @@
 - **Cause:** A region that closes loses the cut's read point.
 - **Tried:** The master delays DDL and requested moves, and now also the splits and merges that a client or the normalizer requests. A RegionServer's own split reaches no hook before its procedure holds the table's lock, which the snapshot needs too. The balancer's only hook would stop it for every tenant. A wait beyond the client's RPC timeout would occupy one more handler with each retry.
 - **Considered and not built:** A closing region could write its own snapshot manifest. That would not cover a crash.
-- **Test:** `ThrottledCopyIT.secondCutSurvivesAReopenedRegionBeforeItsSnapshot`, which is expected to fail. It reopens a region during a cut that delays DDL. `requestedSplitsAndMergesWaitForTheSnapshot` covers the fixed part.
+- **Test:** `ThrottledCopyIT.secondCutSurvivesAReopenedRegionBeforeItsSnapshot`, which is expected to fail. It reopens a region during a cut that delays DDL. `requestedSplitsAndMergesWaitForTheSnapshot` and `secondCutSurvivesARequestedSplitBeforeItsSnapshot` cover the fixed part. The wait of over 50 s has no test.

@@ -137,13 +137,47 @@ class ThrottledCopyIT {
       value = "a reopened region loses its read point",
       withExceptions = IOException.class)
   void secondCutSurvivesAReopenedRegionBeforeItsSnapshot() throws Exception {
-    TableName name = TableName.valueOf("altered:t");
+    assertSecondCutSurvives(
+        TableName.valueOf("altered:t"),
+        (admin, region) -> {
+          admin.unassign(region);
+          admin.assign(region);
+        });
+  }
+
+  @Test
+  @Timeout(value = 5, unit = TimeUnit.MINUTES)
+  void secondCutSurvivesARequestedSplitBeforeItsSnapshot() throws Exception {
+    TableName name = TableName.valueOf("divided:t");
+    try (Admin client = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      FutureTask<Void> split =
+          new FutureTask<>(
+              () ->
+                  client
+                      .splitRegionAsync(client.getRegions(name).get(0).getRegionName(), KEY)
+                      .get());
+
+      assertSecondCutSurvives(name, (admin, region) -> startDelayedRequest(admin, name, split));
+
+      split.get();
+      assertThat(client.getRegions(name)).hasSize(2);
+    }
+  }
+
+  private interface RegionAction {
+    void applyToRegion(Admin admin, byte[] region) throws IOException;
+  }
+
+  /** Fails a first cut, and runs {@code action} between the second cut and its snapshot. */
+  private static void assertSecondCutSurvives(TableName name, RegionAction action)
+      throws Exception {
+    String namespace = name.getNamespaceAsString();
     TableDescriptorBuilder table =
         TableDescriptorBuilder.newBuilder(name)
             .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY));
     try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
         Admin admin = site.getConnection().getAdmin()) {
-      admin.createNamespace(NamespaceDescriptor.create("altered").build());
+      admin.createNamespace(NamespaceDescriptor.create(namespace).build());
       admin.createTable(table.build());
       AtomicBoolean firstCut = new AtomicBoolean(true);
       AtomicInteger secondCutReadCount = new AtomicInteger();
@@ -155,9 +189,7 @@ class ThrottledCopyIT {
               if (firstCut.get()) {
                 admin.modifyTable(table.setValue("revision", UUID.randomUUID().toString()).build());
               } else if (secondCutReadCount.incrementAndGet() == 2) {
-                byte[] region = admin.getRegions(name).get(0).getRegionName();
-                admin.unassign(region);
-                admin.assign(region);
+                action.applyToRegion(admin, admin.getRegions(name).get(0).getRegionName());
               }
             } catch (IOException e) {
               throw new UncheckedIOException(e);
@@ -165,10 +197,10 @@ class ThrottledCopyIT {
             return SETTINGS;
           };
       var source = new HBaseCutSource(site, reopeningSettings, InstantSource.system());
-      assertThatIOException().isThrownBy(() -> source.takeCut("altered", 0));
+      assertThatIOException().isThrownBy(() -> source.takeCut(namespace, 0));
       firstCut.set(false);
 
-      assertThat(source.takeCut("altered", 0).tables()).hasSize(1);
+      assertThat(source.takeCut(namespace, 0).tables()).hasSize(1);
     }
   }
 
@@ -197,20 +229,26 @@ class ThrottledCopyIT {
   private static void assertRequestIsDelayed(Admin admin, TableName table, Callable<Void> request)
       throws Exception {
     String namespace = table.getNamespaceAsString();
-    List<String> qualifiers = List.of(table.getQualifierAsString());
     FutureTask<Void> task = new FutureTask<>(request);
-    DdlDelayService.requestDelay(admin, namespace, qualifiers);
+    DdlDelayService.requestDelay(admin, namespace, List.of(table.getQualifierAsString()));
     try {
-      new Thread(task, "delayed-request").start();
-      await()
-          .atMost(Duration.ofMinutes(2))
-          .until(
-              () -> DdlDelayService.requestDelay(admin, namespace, qualifiers).waitingTables(),
-              qualifiers::equals);
+      startDelayedRequest(admin, table, task);
     } finally {
       DdlDelayService.requestDelay(admin, namespace, List.of());
     }
     task.get();
+  }
+
+  /** Returns once the master reports that {@code request} waits. */
+  private static void startDelayedRequest(Admin admin, TableName table, Runnable request) {
+    String namespace = table.getNamespaceAsString();
+    List<String> qualifiers = List.of(table.getQualifierAsString());
+    new Thread(request, "delayed-request").start();
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(
+            () -> DdlDelayService.requestDelay(admin, namespace, qualifiers).waitingTables(),
+            qualifiers::equals);
   }
 
   @Test
