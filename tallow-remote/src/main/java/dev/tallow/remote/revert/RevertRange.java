@@ -34,7 +34,9 @@ import java.util.stream.Stream;
  * @param laterDropTimes when each family was dropped after the range. It stays as it is, unless
  *     other reverts have undone those drops.
  * @param uncoveredStores the raised limits in and after the range, which log old cells again
- * @param schemas the table's schemas, by the commit time from which each applies
+ * @param schemas the table's schemas, by the commit time from which each applies. They omit the
+ *     families that were added again after the range, because the log does not say when each region
+ *     reopened with them.
  * @param dropsTable whether the range dropped the table
  */
 record RevertRange(
@@ -85,6 +87,7 @@ record RevertRange(
     Set<byte[]> cleared = new TreeSet<>(Arrays::compareUnsigned);
     Multimap<ByteBuffer, Long> laterDropTimes = ArrayListMultimap.create();
     Set<byte[]> families = listFamilies(schema);
+    Set<byte[]> readdedFamilies = new TreeSet<>(Arrays::compareUnsigned);
     Set<String> warnings = new TreeSet<>();
     List<TimedOperation> uncoveredStores = new ArrayList<>();
     NavigableMap<Long, TableSchema> schemas = new TreeMap<>(Map.of(Long.MIN_VALUE, schema));
@@ -120,13 +123,22 @@ record RevertRange(
         } else {
           Sets.difference(families, remaining)
               .forEach(family -> laterDropTimes.put(ByteBuffer.wrap(family), timed.commitTime()));
+          readdedFamilies.addAll(
+              Sets.intersection(Sets.difference(remaining, families), listFamilies(schema)));
         }
         families = remaining;
-        schemas.put(timed.commitTime(), alter.schema());
+        schemas.put(timed.commitTime(), omitFamilies(alter.schema(), readdedFamilies));
       }
     }
     return new RevertRange(
         cleared, laterDropTimes, uncoveredStores, schemas, dropsTable, List.copyOf(warnings));
+  }
+
+  private static TableSchema omitFamilies(TableSchema schema, Set<byte[]> names) {
+    return new TableSchema(
+        schema.name(),
+        schema.descriptor(),
+        schema.families().stream().filter(family -> !names.contains(family.name())).toList());
   }
 
   TableSchema getSchemaAt(long commitTime) {

@@ -110,6 +110,8 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
       List<Cell> columnLog = new ArrayList<>(laterCells.listCells(key.family(), key.qualifier()));
       rowDeletes.stream()
           .filter(cell -> schemas.apply(cell.commitTime()).findFamily(key.family()).isEmpty())
+          .filter(
+              cell -> columnLog.stream().noneMatch(own -> Cell.compareCommitOrder(own, cell) == 0))
           .forEach(columnLog::add);
       Column column =
           new Column(

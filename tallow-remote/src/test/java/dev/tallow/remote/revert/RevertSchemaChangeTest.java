@@ -7,14 +7,25 @@ import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
+import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.Storage;
+import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -100,6 +111,46 @@ class RevertSchemaChangeTest {
         .extracting(ColumnRevert::outcome)
         .containsExactly(ColumnRevert.Outcome.LATER_WRITE);
     assertThat(plan.hasWrites()).isFalse();
+  }
+
+  /** A region writes tombstones for family e only once it has reopened after the second alter. */
+  @ParameterizedTest
+  @CsvSource({"d, LATER_WRITE", "de,"})
+  void rowDeleteAppliesToAFamilyThatItsRegionDidNotHaveYet(
+      String deletedFamilies, ColumnRevert.Outcome expected, @TempDir Path directory)
+      throws IOException {
+    AtomicLong time = new AtomicLong(1);
+    Storage storage = Storages.open(new FileObjectStore(directory));
+    TenantCatalog catalog =
+        new Repository(storage, () -> Instant.ofEpochMilli(time.get())).open(ScriptedSource.TENANT);
+    ScriptedSource source = new ScriptedSource(storage, catalog, time);
+    TableSchema schema = createSchema("de", false);
+    long from = source.sealSegment();
+    source.logOperation(new Operation.AlterTable(createSchema("d", false)));
+    long to = source.sealSegment();
+    source.logOperation(new Operation.AlterTable(schema));
+    long deleteTime = source.sealSegment();
+    RevertSpec spec =
+        new RevertSpec(
+            "id", ScriptedSource.TENANT, "t", from, to, KeyRange.ALL, RevertSpec.Mode.APPLY, to);
+    RevertRange range = RevertRange.analyzeLog(spec, catalog.refresh(), schema);
+    RowHistory history =
+        createHistory(
+            List.of(createCell('e', CellType.PUT, 10, 0)),
+            List.of(),
+            deletedFamilies
+                .chars()
+                .mapToObj(name -> createCell(name, CellType.DELETE_FAMILY, 105, 105))
+                .toList(),
+            unused -> range.getSchemaAt(deleteTime),
+            List.of(new byte[] {'e'}));
+
+    RowRevert plan = ColumnPlanner.planRow(history, RevertTarget.CurrentRow.EMPTY, schema, BOUNDS);
+
+    assertThat(plan.hasWrites()).isFalse();
+    assertThat(plan.columns())
+        .extracting(ColumnRevert::outcome)
+        .containsExactlyElementsOf(Stream.ofNullable(expected).toList());
   }
 
   private static RowHistory createHistory(
