@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import com.google.protobuf.Service;
+import dev.tallow.plugin.DataNodeExclusion;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.SplitOutputWriter;
 import dev.tallow.plugin.WalSplitMode;
@@ -38,6 +39,7 @@ public final class SourceRegionServerObserver
               ((HasRegionServerServices) environment).getRegionServerServices();
           services = server;
           WalSplitMode.disableSplitToHFiles(server.getConfiguration());
+          DataNodeExclusion.disableCacheByDefault(server.getConfiguration());
           if (PluginLinkage.findSourceFault().isEmpty() && startsWithRegionObserver(server)) {
             recordStart(server, new ProcessMarkers(server.getConfiguration()));
           }

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.DataNodeExclusion;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.SplitOutputWriter;
 import dev.tallow.plugin.WalSplitMode;
@@ -8,7 +9,7 @@ import org.apache.hadoop.hbase.Server;
 import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.RegionServerCoprocessorEnvironment;
 
-/** Configures WAL splits before a RegionServer can start one, which needs no region. */
+/** Configures WALs and their splits before a RegionServer has a region. */
 public final class StandbyRegionServerObserver implements RegionServerCoprocessor {
   @Override
   @SuppressWarnings("rawtypes")
@@ -16,6 +17,7 @@ public final class StandbyRegionServerObserver implements RegionServerCoprocesso
     if (((RegionServerCoprocessorEnvironment) environment).getOnlineRegions()
         instanceof Server server) {
       WalSplitMode.disableSplitToHFiles(server.getConfiguration());
+      DataNodeExclusion.disableCacheByDefault(server.getConfiguration());
       if (PluginLinkage.findFault(getClass()).isEmpty()) {
         SplitOutputWriter.installWriter(server.getConfiguration());
       }
