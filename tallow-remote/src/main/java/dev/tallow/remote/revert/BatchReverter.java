@@ -183,6 +183,7 @@ final class BatchReverter {
   }
 
   private List<RowRevert> planRows(List<Integer> indexes) throws IOException {
+    rows.loadFamilyDeletes(range);
     List<RowHistory> histories =
         indexes.stream().map(index -> rows.getHistory(index, range)).toList();
     List<RevertTarget.CurrentRow> current =
@@ -211,6 +212,7 @@ final class BatchReverter {
     long plannedEnd = rows.getLogEnd();
     CatalogState state = logWait.waitForCurrentLog(spec);
     rows.extendLog(state);
+    rows.loadFamilyDeletes(range);
     List<RowRevert> deletions = new ArrayList<>();
     written.forEach(
         (index, row) ->

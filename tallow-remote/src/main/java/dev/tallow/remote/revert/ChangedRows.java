@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the rows that a revert's range changed from the repository, in ascending order. */
 final class ChangedRows implements Closeable {
@@ -58,7 +59,14 @@ final class ChangedRows implements Closeable {
   private Closer latestResources = Closer.create();
   private long recentEnd;
   private long logEnd;
+  private CatalogState logState;
   private final List<RowSlice> batch = new ArrayList<>();
+
+  /** The later family deletes of {@code dividedRow}, up to {@code familyDeletesEnd}. */
+  private List<Cell> familyDeletes = new ArrayList<>();
+
+  private byte @Nullable [] dividedRow;
+  private long familyDeletesEnd;
 
   /**
    * Reads {@code rows}; {@code table} is the content before the range, and {@code state} is pinned.
@@ -79,6 +87,7 @@ final class ChangedRows implements Closeable {
     initialLogEnd = state.logEnd();
     recentEnd = initialLogEnd;
     logEnd = initialLogEnd;
+    logState = state;
     revertedLog = new LogRange(storage, catalog, state, spec.from(), spec.to());
     earlier =
         resources.register(
@@ -117,6 +126,7 @@ final class ChangedRows implements Closeable {
       }
     }
     logEnd = state.logEnd();
+    logState = state;
     if (logEnd - recentEnd > MAX_LATEST_MILLIS) {
       recentResources.close();
       recentResources = Closer.create();
@@ -127,6 +137,42 @@ final class ChangedRows implements Closeable {
     latestResources.close();
     latestResources = Closer.create();
     latest = openLog(new LogRange(storage, catalog, state, recentEnd, logEnd), latestResources);
+  }
+
+  /**
+   * Gives the slice of a divided row the later family deletes of all its slices, up to {@link
+   * #getLogEnd}. A dropped family has no tombstone of its own for a delete of the row.
+   */
+  void loadFamilyDeletes(RevertRange range) throws IOException {
+    RowSlice slice = batch.get(batch.size() - 1);
+    if (slice.isWholeRow() || (clearedFamilies.isEmpty() && range.laterDropTimes().isEmpty())) {
+      return;
+    }
+    if (!Arrays.equals(slice.row, dividedRow)) {
+      familyDeletes = readFamilyDeletes(laterLog, slice.row);
+      familyDeletesEnd = initialLogEnd;
+      dividedRow = slice.row;
+    }
+    if (familyDeletesEnd < logEnd) {
+      try (LogRange added = new LogRange(storage, catalog, logState, familyDeletesEnd, logEnd)) {
+        familyDeletes.addAll(readFamilyDeletes(added, slice.row));
+      }
+      familyDeletesEnd = logEnd;
+    }
+    slice.laterFamilyDeletes = familyDeletes;
+  }
+
+  private List<Cell> readFamilyDeletes(LogRange log, byte[] row) throws IOException {
+    List<Cell> deletes = new ArrayList<>();
+    KeyRange singleRow = new KeyRange(row, Arrays.copyOf(row, row.length + 1));
+    try (CellCursor cursor = log.read(spec.table(), singleRow)) {
+      for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
+        if (cell.type() == CellType.DELETE_FAMILY) {
+          deletes.add(cell);
+        }
+      }
+    }
+    return deletes;
   }
 
   /** Moves to the next rows, and returns their number; zero at the end. A divided row ends one. */

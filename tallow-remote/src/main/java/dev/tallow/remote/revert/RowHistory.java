@@ -1,5 +1,6 @@
 package dev.tallow.remote.revert;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.TableSchema;
@@ -105,7 +106,8 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
     Set<Cell> keys = new TreeSet<>(ColumnIndex.COLUMN_ORDER);
     Stream.of(earlier, revertedLog, laterLog, oversizedColumns).forEach(keys::addAll);
     List<Column> columns = new ArrayList<>();
-    List<Cell> rowDeletes = listRowDeletes(laterLog, schemas);
+    List<Cell> rowDeletes =
+        listRowDeletes(Iterables.concat(laterLog, slice.laterFamilyDeletes), schemas);
     for (Cell key : keys) {
       List<Cell> columnLog = new ArrayList<>(laterCells.listCells(key.family(), key.qualifier()));
       rowDeletes.stream()
@@ -134,7 +136,7 @@ public record RowHistory(byte[] row, List<Column> columns, Map<Cell, RevertTag> 
   }
 
   /** Returns one tombstone of each WAL entry that deletes every family that the table had then. */
-  private static List<Cell> listRowDeletes(List<Cell> log, LongFunction<TableSchema> schemas) {
+  private static List<Cell> listRowDeletes(Iterable<Cell> log, LongFunction<TableSchema> schemas) {
     Map<Cell, Set<ByteBuffer>> familiesByEntry = new TreeMap<>(Cell::compareCommitOrder);
     for (Cell cell : log) {
       if (cell.type() == CellType.DELETE_FAMILY) {

@@ -22,6 +22,10 @@ final class RowSlice {
   final RowReader.Cells earlier = new RowReader.Cells();
   final RowReader.Cells reverted = new RowReader.Cells();
   final RowReader.Cells later = new RowReader.Cells();
+
+  /** The later family deletes of the whole row, if it is divided and a family was dropped. */
+  List<Cell> laterFamilyDeletes = List.of();
+
   private final @Nullable Cell firstColumn;
   private @Nullable Cell nextColumn;
 
