@@ -3,7 +3,11 @@ package dev.tallow.remote.catalog;
 import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Verify;
 import com.google.common.reflect.Reflection;
+import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.Segment;
+import dev.tallow.common.model.TimedOperation;
 import dev.tallow.remote.standby.ErasedStandbys;
 import dev.tallow.remote.standby.StandbyCluster;
 import java.lang.reflect.InvocationHandler;
@@ -17,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class ErasedStandbysTest {
   private final Set<String> tables = new HashSet<>();
@@ -69,6 +74,29 @@ class ErasedStandbysTest {
     ErasedStandbys.dropNamespaces(fixture.repository, remote);
 
     assertThat(calledMethods).containsOnly("inspect");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "maintenance inspects only the namespaces of erased tenants",
+      withExceptions = AssertionError.class)
+  void namespaceThatAppearsAfterTheTenantWasDroppedIsDropped(@TempDir Path directory)
+      throws Exception {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    fixture.completeFull();
+    long logEnd = fixture.catalog.refresh().logEnd();
+    long dropTime = fixture.time.addAndGet(1000);
+    var drop = new TimedOperation(dropTime, new Operation.DropNamespace());
+    fixture.catalog.appendSegments(
+        List.of(new Segment(logEnd, dropTime, List.of(), List.of(drop), null)), 0);
+    fixture.catalog.updateStandby(standby -> standby.withPhase(StandbyState.Phase.DROPPED));
+    fixture.repository.refreshTenants();
+    Verify.verify(fixture.catalog.refresh().dropped(), "the log has no drop of the namespace");
+    tables.add(RepositoryFixture.TABLE);
+
+    ErasedStandbys.dropNamespaces(fixture.repository, cluster);
+
+    assertThat(erasedStandbys).containsExactly(TENANT);
   }
 
   @Test
