@@ -99,6 +99,14 @@ public record Controls(
     return new Controls(hold, failover, List.copyOf(updated), drill, holdVersion);
   }
 
+  /** Sets {@code lastEpoch} in the newest divergence, if that is closed and has none. */
+  public Controls withLastEpochIfMissing(long lastEpoch) {
+    Divergence newest = divergences.isEmpty() ? null : divergences.get(divergences.size() - 1);
+    return newest == null || newest.to() == Long.MAX_VALUE || newest.lastEpoch() > 0
+        ? this
+        : withDivergence(new Divergence(newest.branch(), newest.from(), newest.to(), lastEpoch));
+  }
+
   public Controls withDrill(Drill newDrill) {
     return new Controls(hold, failover, divergences, newDrill, holdVersion);
   }

@@ -88,7 +88,8 @@ public final class LostBranches {
       return isFrozenCopyLost(holder, new TenantId(holder.name(), copy.frozenBranch()), tenants);
     }
     for (TenantId tenant : tenants) {
-      if (tenant.name().equals(holder.name()) && repository.findControls(tenant).isActiveBranch()) {
+      if (tenant.name().equals(holder.name())
+          && (repository.findControls(tenant).isActiveBranch() || isSupersededBy(holder, tenant))) {
         return false;
       }
     }
@@ -97,6 +98,16 @@ public final class LostBranches {
     }
     CatalogState origin = repository.open(holder).refresh();
     return origin.standby().phase() == StandbyState.Phase.DROPPED;
+  }
+
+  /**
+   * Whether {@code tenant} is a later id that has received a failback. Only a rollback of the
+   * remote HBase then shows a promoted fence of {@code holder}.
+   */
+  private boolean isSupersededBy(TenantId holder, TenantId tenant) throws IOException {
+    return tenant.incarnation() > holder.incarnation()
+        && repository.findControls(tenant).divergences().stream()
+            .anyMatch(divergence -> divergence.to() != Long.MAX_VALUE);
   }
 
   /**

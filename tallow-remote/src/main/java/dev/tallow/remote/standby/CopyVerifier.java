@@ -72,6 +72,11 @@ final class CopyVerifier {
     if (holder == null || holder.incarnation() != tenant.incarnation() || !holder.promoted()) {
       return false;
     }
+    long fencedEpoch = standby.replica().fencedEpoch();
+    if (holder.epoch() < fencedEpoch) {
+      // No applier can replace a promoted fence, so that promotion ended before fencedEpoch.
+      catalog.updateControls(controls -> controls.withLastEpochIfMissing(fencedEpoch - 1));
+    }
     // A rollback of the remote HBase can bring back the fence of a promotion that has failed back.
     if (catalog.getState().controls().divergences().stream()
         .anyMatch(

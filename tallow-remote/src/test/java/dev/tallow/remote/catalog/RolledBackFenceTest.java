@@ -2,6 +2,7 @@ package dev.tallow.remote.catalog;
 
 import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
@@ -10,12 +11,14 @@ import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.failover.CopyReconciler;
+import dev.tallow.remote.failover.LostBranches;
 import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.StandbyApplier;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyContext;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -24,11 +27,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rollback of the remote HBase brings back an earlier fence of a tenant that was promoted. */
 class RolledBackFenceTest {
   private static final long PROMOTION_EPOCH = 5;
   private static final long LAST_BRANCH_EPOCH = 9;
+  private static final String CLAIM_ERROR = "the namespace is not a standby";
 
   private RepositoryFixture fixture;
   private TenantId branch;
@@ -101,10 +106,116 @@ class RolledBackFenceTest {
     assertThat(fixture.catalog.refresh().standby().phase()).isEqualTo(Phase.PROMOTED);
   }
 
-  private void failBackAndReload() throws IOException {
+  @Test
+  void fenceOfAFailbackWithoutALastEpochIsNoPromotionAfterAReload() throws Exception {
+    failBackAndReload();
+    removeLastEpoch();
+
+    runApplierOnce(PROMOTION_EPOCH);
+    // The report of the loss has cleared the fenced epoch.
+    assertThatThrownBy(() -> runApplierOnce(PROMOTION_EPOCH)).hasMessage(CLAIM_ERROR);
+
+    assertThat(fixture.catalog.refresh().events())
+        .extracting(Event::type)
+        .contains(Event.Type.STANDBY_DATA_LOSS)
+        .doesNotContain(Event.Type.STANDBY_PROMOTED);
+  }
+
+  @Test
+  void laterPromotionIsRecordedAfterAFailbackWithoutALastEpoch() throws Exception {
+    failBackAndReload();
+    removeLastEpoch();
+
+    runApplierOnce(fixture.catalog.refresh().standby().replica().fencedEpoch());
+
+    assertThat(fixture.catalog.refresh().standby().phase()).isEqualTo(Phase.PROMOTED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the catalog has neither a last epoch nor a fenced epoch",
+      withExceptions = AssertionError.class)
+  void fenceOfAFailbackWithoutALastEpochIsNoPromotionBeforeAReload() throws Exception {
+    finishFailback();
+    removeLastEpoch();
+    fixture.catalog.updateStandby(standby -> standby.withPhase(Phase.DISABLED));
+
+    runApplierOnce(PROMOTION_EPOCH);
+
+    assertThat(fixture.catalog.refresh().standby().phase()).isEqualTo(Phase.DISABLED);
+  }
+
+  @Test
+  void fenceOfTheOriginGetsNoBranchAfterAFailbackToARebuiltSource() throws IOException {
+    TenantId rebuilt = new TenantId(TENANT.name(), branch.incarnation() + 1);
+    CopyRecords records = new CopyRecords(fixture.repository);
+    Failover replaced =
+        new Failover(TENANT, syncPoint, Failover.Phase.REPLACED, 0, null, 0, null, null);
+    records.recordSource(branch, replaced, rebuilt, syncPoint);
+    finishFailback();
+    // The applier of the origin does this when the rebuilt source's id has claimed the namespace.
+    fixture.catalog.updateStandby(standby -> standby.withPhase(Phase.DROPPED));
+
+    recreateLostBranches();
+
+    assertThat(fixture.repository.refreshTenants())
+        .containsExactlyInAnyOrder(TENANT, branch, rebuilt);
+    assertThat(fixture.repository.findTenant(TENANT.name())).contains(rebuilt);
+  }
+
+  @Test
+  void laterIdWithoutAFailbackDoesNotPreventABranch() throws IOException {
+    TenantId later = new TenantId(TENANT.name(), branch.incarnation() + 1);
+    fixture.repository.open(later).updateStandby(standby -> standby.withEpoch(1));
+    finishFailback();
+    fixture.catalog.updateStandby(standby -> standby.withPhase(Phase.DROPPED));
+
+    recreateLostBranches();
+
+    assertThat(fixture.repository.refreshTenants()).hasSize(4).contains(later);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the listing of promoted copies has no epochs",
+      withExceptions = AssertionError.class)
+  void fenceOfAFinishedPromotionGetsNoBranchAfterTheNamespaceWasDropped() throws IOException {
+    finishFailback();
+    fixture.catalog.updateStandby(standby -> standby.withPhase(Phase.DROPPED));
+
+    recreateLostBranches();
+
+    assertThat(fixture.repository.refreshTenants()).containsExactlyInAnyOrder(TENANT, branch);
+  }
+
+  /** Runs the two passes that act on a promoted fence of the origin. */
+  private void recreateLostBranches() throws IOException {
+    fixture.time.addAndGet(10_000);
+    fixture.repository.refreshTenants();
+    LostBranches lostBranches =
+        new LostBranches(
+            fixture.repository,
+            () -> List.of(new LostBranches.ListedCopy(TENANT, 0)),
+            () -> new Settings(Map.of()),
+            fixture.clock);
+    lostBranches.recreateBranches(name -> true);
+    lostBranches.recreateBranches(name -> true);
+  }
+
+  /** Leaves the divergence as a release before 0.4.0 stored it. */
+  private void removeLastEpoch() throws IOException {
+    fixture.catalog.updateControls(
+        controls -> controls.withDivergence(new Controls.Divergence(branch, syncPoint, syncPoint)));
+  }
+
+  private void finishFailback() throws IOException {
     CopyRecords records = new CopyRecords(fixture.repository);
     records.reserveEpoch(branch, readStep(), LAST_BRANCH_EPOCH - 1);
     records.recordFinishedFailback(branch, syncPoint);
+  }
+
+  private void failBackAndReload() throws IOException {
+    finishFailback();
     fixture.catalog.updateStandby(standby -> standby.withPhase(Phase.BASELINING));
     fixture.catalog.updateStandby(
         standby ->
@@ -122,7 +233,13 @@ class RolledBackFenceTest {
             TENANT.incarnation(), promotedEpoch, true, Set.of(), 0, StandbyCluster.Target.NONE, 0);
     StandbyCluster cluster =
         Reflection.newProxy(
-            StandbyCluster.class, (proxy, method, arguments) -> Optional.of(holder));
+            StandbyCluster.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("claim")) {
+                throw new IOException(CLAIM_ERROR);
+              }
+              return Optional.of(holder);
+            });
     StandbyContext context =
         new StandbyContext(
             fixture.catalog,
