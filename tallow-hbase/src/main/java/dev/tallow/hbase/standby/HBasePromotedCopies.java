@@ -37,7 +37,10 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
         long frozenBranch = HBaseStandby.parseFrozenBranch(namespace);
         if (fence != null && (fence.promoted() || frozenBranch != 0)) {
           TenantId holder = new TenantId(namespace.getName(), fence.incarnation());
-          holders.add(new LostBranches.ListedCopy(holder, fence.promoted() ? 0 : frozenBranch));
+          holders.add(
+              fence.promoted()
+                  ? new LostBranches.ListedCopy(holder, 0, fence.epoch())
+                  : new LostBranches.ListedCopy(holder, frozenBranch, 0));
         }
       }
     }

@@ -99,6 +99,12 @@ public record Controls(
     return new Controls(hold, failover, List.copyOf(updated), drill, holdVersion);
   }
 
+  /** Whether a failback has ended the promotion whose fence has {@code epoch}. */
+  public boolean hasFailedBackSince(long epoch) {
+    return divergences.stream()
+        .anyMatch(divergence -> divergence.lastEpoch() >= epoch && divergence.lastEpoch() > 0);
+  }
+
   /** Sets {@code lastEpoch} in the newest divergence, if that is closed and has none. */
   public Controls withLastEpochIfMissing(long lastEpoch) {
     Divergence newest = divergences.isEmpty() ? null : divergences.get(divergences.size() - 1);

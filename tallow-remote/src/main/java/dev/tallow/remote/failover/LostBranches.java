@@ -40,8 +40,9 @@ public final class LostBranches {
    *
    * @param holder the tenant id in its fence
    * @param frozenBranch the incarnation of the branch whose failback froze it, or zero
+   * @param writableEpoch the epoch in the fence of a writable copy, or zero
    */
-  public record ListedCopy(TenantId holder, long frozenBranch) {}
+  public record ListedCopy(TenantId holder, long frozenBranch, long writableEpoch) {}
 
   public LostBranches(
       Repository repository, Cluster cluster, Supplier<Settings> settings, InstantSource clock) {
@@ -97,7 +98,8 @@ public final class LostBranches {
       return !repository.isErased(holder);
     }
     CatalogState origin = repository.open(holder).refresh();
-    return origin.standby().phase() == StandbyState.Phase.DROPPED;
+    return origin.standby().phase() == StandbyState.Phase.DROPPED
+        && !origin.controls().hasFailedBackSince(copy.writableEpoch());
   }
 
   /**

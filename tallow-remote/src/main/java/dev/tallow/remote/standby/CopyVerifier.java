@@ -78,9 +78,7 @@ final class CopyVerifier {
       catalog.updateControls(controls -> controls.withLastEpochIfMissing(fencedEpoch - 1));
     }
     // A rollback of the remote HBase can bring back the fence of a promotion that has failed back.
-    if (catalog.getState().controls().divergences().stream()
-        .anyMatch(
-            divergence -> divergence.lastEpoch() >= holder.epoch() && divergence.lastEpoch() > 0)) {
+    if (catalog.getState().controls().hasFailedBackSince(holder.epoch())) {
       return false;
     }
     context.cluster().publishFence(tenant.name());

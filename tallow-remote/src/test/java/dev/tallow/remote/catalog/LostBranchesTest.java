@@ -22,7 +22,7 @@ class LostBranchesTest {
   private static final TenantId FORGOTTEN = new TenantId("forgotten", 5);
 
   private List<ListedCopy> listedCopies =
-      List.of(new ListedCopy(TENANT, 0), new ListedCopy(FORGOTTEN, 0));
+      List.of(new ListedCopy(TENANT, 0, 1), new ListedCopy(FORGOTTEN, 0, 1));
   private RepositoryFixture fixture;
   private LostBranches lostBranches;
 
@@ -72,7 +72,7 @@ class LostBranchesTest {
   @Test
   void frozenCopyWithoutATenantGetsItsBranchBackAndCanBePromoted() throws IOException {
     TenantId branch = new TenantId(FORGOTTEN.name(), 7);
-    listedCopies = List.of(new ListedCopy(TENANT, 9), new ListedCopy(FORGOTTEN, 7));
+    listedCopies = List.of(new ListedCopy(TENANT, 9, 0), new ListedCopy(FORGOTTEN, 7, 0));
     MemoryPromotedCopies copies = new MemoryPromotedCopies();
     copies.freezeCopy(FORGOTTEN, 3, branch);
     CopyReconciler reconciler = new CopyReconciler(fixture.repository, copies);

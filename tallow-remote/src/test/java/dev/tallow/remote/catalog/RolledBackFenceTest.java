@@ -156,7 +156,7 @@ class RolledBackFenceTest {
     // The applier of the origin does this when the rebuilt source's id has claimed the namespace.
     fixture.catalog.updateStandby(standby -> standby.withPhase(Phase.DROPPED));
 
-    recreateLostBranches();
+    recreateLostBranches(LAST_BRANCH_EPOCH + 1);
 
     assertThat(fixture.repository.refreshTenants())
         .containsExactlyInAnyOrder(TENANT, branch, rebuilt);
@@ -170,32 +170,29 @@ class RolledBackFenceTest {
     finishFailback();
     fixture.catalog.updateStandby(standby -> standby.withPhase(Phase.DROPPED));
 
-    recreateLostBranches();
+    recreateLostBranches(LAST_BRANCH_EPOCH + 1);
 
     assertThat(fixture.repository.refreshTenants()).hasSize(4).contains(later);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the listing of promoted copies has no epochs",
-      withExceptions = AssertionError.class)
   void fenceOfAFinishedPromotionGetsNoBranchAfterTheNamespaceWasDropped() throws IOException {
     finishFailback();
     fixture.catalog.updateStandby(standby -> standby.withPhase(Phase.DROPPED));
 
-    recreateLostBranches();
+    recreateLostBranches(PROMOTION_EPOCH);
 
     assertThat(fixture.repository.refreshTenants()).containsExactlyInAnyOrder(TENANT, branch);
   }
 
   /** Runs the two passes that act on a promoted fence of the origin. */
-  private void recreateLostBranches() throws IOException {
+  private void recreateLostBranches(long fenceEpoch) throws IOException {
     fixture.time.addAndGet(10_000);
     fixture.repository.refreshTenants();
     LostBranches lostBranches =
         new LostBranches(
             fixture.repository,
-            () -> List.of(new LostBranches.ListedCopy(TENANT, 0)),
+            () -> List.of(new LostBranches.ListedCopy(TENANT, 0, fenceEpoch)),
             () -> new Settings(Map.of()),
             fixture.clock);
     lostBranches.recreateBranches(name -> true);

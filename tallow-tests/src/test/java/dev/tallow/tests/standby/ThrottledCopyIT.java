@@ -260,10 +260,11 @@ class ThrottledCopyIT {
       admin.createNamespace(NamespaceDescriptor.create(holder.name()).build());
       var copies = new HBasePromotedCopies(site, standby);
       copies.markPromoted(holder, 1);
+      assertThat(copies.listPromotedCopies()).contains(new LostBranches.ListedCopy(holder, 0, 1));
 
       copies.freezeCopy(holder, 3, new TenantId(holder.name(), 7));
 
-      assertThat(copies.listPromotedCopies()).contains(new LostBranches.ListedCopy(holder, 7));
+      assertThat(copies.listPromotedCopies()).contains(new LostBranches.ListedCopy(holder, 7, 0));
     }
   }
 
