@@ -157,6 +157,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Tests of release 0.3.0 and of its fixes](audit-release-0.3.0.md)
 - [Tests of the code after release 0.3.0](audit-unreleased.md)
 - [Tests before release 0.4.0](audit-release-0.4.0.md)
+- [Audit of the core promises before 0.4.0](audit-core-0.4.0.md)
 - [The fault campaign with seed 205](faults-seed-205.md)
 - Suspicions about [cells](suspicions-cells.md) and about [servers](suspicions-server.md)
 - [Review of structure and vocabulary](style-review.md)

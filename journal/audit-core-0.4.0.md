@@ -5,8 +5,8 @@ The machine's load average was 117 to 307 on 32 cores, so no result says anythin
 
 **No restore or standby had a wrong row.** Two bugs were found; neither lost data silently:
 
-1. After a flush drops a version below a put with a cell TTL, a RegionServer crash gives the table a false gap and a re-baseline (2 of 2, and in both runs below).
-2. A WAL entry that exceeds half a capture shard can stall the other tenants of its RegionServer for minutes (intermittent: 1 of 4 with its script, and in run 1). It needs a `log.cap` below the documented sizing.
+1. [Fixed](bug-crash-after-ttl-flush-gives-gap.md) since. After a flush drops a version below a put with a cell TTL, a RegionServer crash gives the table a false gap and a re-baseline (2 of 2, and in both runs below).
+2. [Fixed](bug-oversized-entry-stalls-other-tenants.md) since. A WAL entry that exceeds half a capture shard can stall the other tenants of its RegionServer for minutes (intermittent: 1 of 4 with its script, and in run 1). It needs a `log.cap` below the documented sizing.
 
 ## Runs
 

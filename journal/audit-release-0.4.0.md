@@ -60,6 +60,21 @@ They only read the delay of DDL, the archiving of split parents, blocked standby
 
 On ae0d06b7, the upgrade from ec867721 under load passed. On 369ed0e7, 26 of the scripts of earlier finds were run once, and passed.
 
+## Third tests
+
+Three more testers (models) ran b8c347d1, at a load of 120 to 340, and made eleven finds. [The audit of the core](audit-core-0.4.0.md) has one's result by promise: no wrong row in 199 restores and 589 standby scans.
+
+| part | held | not checked |
+| --- | --- | --- |
+| Clients | 19 table configurations through revert, standby and restore; three reverts of 12,000 rows under 33,000 writes and faults; 40,000 requests to a mock S3 with 2,200 faults; 40 bad requests | The dashboard, real S3, loss alerts |
+| Operator's tools | The upgrade from 6d87944, with 12 restarts, a hold, a failback and an erasure; promotions and failbacks with full disks | Backfill during that upgrade, seeds, random faults in a failback |
+
+Two testers (models) then tried the fixes up to a9f5ddc4. They found three incomplete fixes, which were corrected, one open bug, and no regression.
+They ran cell TTLs under moves, splits and kills (520,000 mutations), the journal's limit, barriers with a clock 20 s ahead, entries of up to 110 MB, reverts of a family's drop and rollbacks of the remote HBase.
+No independent tester has tried the later fixes, nor those of older spools, full-spool hooks, two arbiters, the collapsed link, lost blocks, the scrub, concurrent reverts or abandonment with a full repository.
+
+REPRO_RESULT
+
 ## Cost
 
 Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy host. No run had a wrong row. One run of ec867721 did not finish its full, and the first run of each ended before the standbys had caught up.
@@ -78,7 +93,7 @@ Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy ho
 - After an 11 s pause of the only server, `standby failback --timeout 80s` exited with 1 after 10 s, and changed nothing. This is [fixed](bug-failback-ignores-timeout.md).
 - A split inside a net segment makes a promotion reload the whole standby, probably because of the purge that follows it.
 - Including a paused tenant again logged "an operator resumed the tenant".
-- `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` once measured 8,026,467 bytes against its limit of 8,000,000, at a load over 100. The count includes bytes in flight. Excluding them under the same limit was rejected as less strict.
+- `LinkTransportTest.logDoesNotWaitForTheWindowOfALinkThatCollapsed` once exceeded its limit under load. That was [a bug](bug-collapsed-link-resets-repeatedly.md).
 - With 300 tenants on the loaded machine, `status` timed out for minutes and showed every tenant as `stalled`.
 - Fixed since: [a split on a full spool](bug-split-on-full-spool-causes-gaps.md), [a failed `postDeleteNamespace`](bug-failed-hook-skips-namespace-drop.md), and [snapshots of clones](bug-truncation-deletes-split-parent.md) in a truncation.
 - After an older spool, a tenant got a `cap_breach` at 13% of the cap. This is [fixed](bug-loss-reported-as-cap-breach.md).
@@ -91,3 +106,8 @@ Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy ho
 - Read only: each record of a namespace's settings has all its grants, so a burst of grants may reach the limit on unsealed definitions. Two delayed alters of one promoted table may conflict.
 - Reviewers (models) object to two tests. The expected failure in `StatusMergerTest` had a fixed state, and is [replaced](bug-source-rollback-stalls-newer-tenant.md). `DroppedVersionsTest.versionsBeyondThePendingLimitStayUntilALaterCompaction` retried its comparison of the source and the restore, and is [replaced](bug-source-keeps-replaced-values.md).
 - `tenant remove` on a paused, recreated namespace sent its predecessor's drop. This is [fixed](bug-removal-sends-predecessors-drop.md).
+- A region that opened during a NameNode outage got a gap with the wrong cause, "open without the plugin". A reported sync point went back four times, by up to 2.9 s.
+- After a link outage, the standby of a tenant that had created and dropped 100 tables was still 4 minutes behind, and gaining.
+- Repeating `standby failback` after it has finished exits with 0 and prints the earlier report.
+- Read only: a closing region can refuse the second part of a batch of over 20,000 mutations with a TTL, and the client's retry would repeat the first. A graceful stop may flush such regions one at a time.
+- `ExpiryIT` timed out once at a load of 250, while it waited for expiry and compaction.

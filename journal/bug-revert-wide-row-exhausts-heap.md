@@ -6,4 +6,4 @@
 - **Fix:** A row has at most 200,000 cells, or it is [divided](bug-revert-fails-on-wide-row.md). A batch ends at 50,000 cells.
 - **Cost:** Rows between that and 64 MiB no longer change in one write.
 - **Test:** `RevertRunnerTest.rowOverTheLimitIsRevertedInSlices`.
-- **The tester's script:** passes.
+- **The tester's script:** passed at first. On c9bff13f it has no verdict: the server kept answering and went from slice to slice, but had not finished the row after 7 minutes at a load near 150. The job's counts stay at 0 until the row ends. Much of the time went to hash collisions in `ColumnIndex`.

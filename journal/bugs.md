@@ -1,22 +1,18 @@
 # Bugs
 
-Each file has the finder, the symptom, the cause, and the fix with its cost and test. The [known issues](../README.md#known-issues) also name open bugs without a file.
+Each file has the finder, the symptom, the cause, and the fix with its cost and test. The open ones are the [known issues](../README.md#known-issues).
 
 ## Open
 
 - [With every agent down, a breach's webhook waits for an agent](bug-breach-alert-waits-for-agent.md)
-- [Cuts are exact only within the clocks' error](bug-clock-error-shifts-cuts.md)
+- [A cut at a given time is exact only within the clocks' error](bug-clock-error-shifts-cuts.md)
 - [After a cell's own TTL, copies can differ in an overwritten version](bug-expiry-uncovers-unlogged-version.md)
-- [A frozen copy whose tenant the repository lacks is not reported](bug-frozen-copy-without-tenant-is-unlisted.md)
-- [A full repository keeps a failback in `freezing` or `replaced` from being abandoned](bug-full-repository-blocks-failback-abandon.md)
-- [A gap after an older spool can be reported as a loss of the repository](bug-older-spool-reported-as-repository-loss.md)
+- [The flush after a crash keeps a value that stock HBase discards](bug-recovery-flush-keeps-replaced-value.md)
+- [A rollback of the remote HBase can repeat a promotion whose failback recorded no epoch](bug-remote-rollback-promotes-without-epoch.md)
+- [A rollback of the remote HBase brings back a dropped tenant's standby](bug-remote-rollback-revives-dropped-standby.md)
 - [Frequent splits or crashes keep a promoted tenant without a backup](bug-reopened-region-loses-promoted-cut.md)
 - [A rollback during trimming can leave a commit log corrupt](bug-rollback-corrupts-commit-log.md)
-- [After a rollback of the source's HDFS, a newer tenant stays stalled](bug-source-rollback-stalls-newer-tenant.md)
-- [Agents that reach different servers exceed `link.bandwidth`](bug-two-arbiters-exceed-bandwidth.md)
-- [The master's journal counts against no cap](bug-unread-journal-exceeds-cap.md)
 - [A cell that HBase cannot read keeps its tenant's fulls from completing](bug-unreadable-cell-blocks-fulls.md)
-- [A WAL entry must fit an agent's heap](bug-wal-entry-must-fit-heap.md)
 
 ## Fixed
 
@@ -47,13 +43,16 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A WAL that closed during a major compaction invalidated the table](bug-closed-wal-invalidates-compacted-table.md)
 - [An uncovered version replaced a cell of a load into a closing region](bug-closing-region-load-loses-key.md)
 - [A region that closed just after a major compaction got a false gap](bug-closing-region-repeats-purge-gap.md)
+- [After a link collapsed, each new session was reset again](bug-collapsed-link-resets-repeatedly.md)
 - [A full stayed complete after the collector deleted its shared pack](bug-collector-deletes-from-older-copy.md)
 - [A compaction that failed after its marker purged tombstones only in the copies](bug-compaction-fails-after-purge-marker.md)
 - [Compacting a backfill exhausted the heap](bug-compaction-heap-after-outage.md)
+- [Two jobs of one revert counted conflicts that no client caused](bug-concurrent-revert-counts-conflicts.md)
 - [Reverts of several tables with large cells stopped the server at every start](bug-concurrent-reverts-exhaust-heap.md)
 - [Continuous DDL kept a promoted tenant without a backup](bug-continuous-ddl-blocks-promoted-fulls.md)
 - [A bulk-loaded file with one corrupt block stalled its tenant](bug-corrupt-bulk-load-stalls-tenant.md)
 - [A damaged catalog of a finished promotion captured the tenant's name](bug-corrupt-finished-promotion-blocks-tenant.md)
+- [A crash after a flush with cell TTLs gave the table a false gap](bug-crash-after-ttl-flush-gives-gap.md)
 - [After a crash, a purge did not cover the last bulk load](bug-crash-reuses-load-sequence-id.md)
 - [One damaged job record failed every drill](bug-damaged-job-record-fails-drills.md)
 - [One lost object deleted a whole kept full](bug-damaged-kept-full-deleted.md)
@@ -73,6 +72,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A dropped, held tenant's standby could not be promoted](bug-dropped-held-standby-cannot-be-promoted.md)
 - [The cuts before a namespace's drop ignored DDL that capture had not read](bug-dropped-namespace-cuts-ignore-ddl.md)
 - [A dropped promoted namespace could not be retired](bug-dropped-promoted-namespace-stuck.md)
+- [After an older spool, a dropped tenant could be `healthy`](bug-dropped-tenant-shown-healthy.md)
 - [`backup drops` omitted dropped families](bug-drops-omit-families.md)
 - [Two jobs of the same revert brought back deleted rows](bug-duplicate-revert-revives-deleted-row.md)
 - [A commit into an emptied repository stalled its tenant](bug-emptied-repository-stalls-tenant.md)
@@ -91,17 +91,22 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [`standby failback` reported an earlier failback during a promotion](bug-failback-reports-earlier-failback.md)
 - [A failback reset a table's store file tracker](bug-failback-resets-store-file-tracker.md)
 - [An agent restart after the seal stalled a failback](bug-failback-restart-after-seal.md)
+- [A failed hook left a namespace's drop unlogged](bug-failed-hook-skips-namespace-drop.md)
 - [A release that timed out ended a later hold](bug-failed-release-ends-later-hold.md)
 - [A failed request for a restore left a pin of two days](bug-failed-submission-keeps-pin.md)
 - [Three failover steps lacked a check](bug-failover-steps-without-evidence.md)
 - [Raising the limits of a family named `c++` stalled every tenant](bug-family-name-plus-stalls-all.md)
+- [A table with FIFO compaction came back without HBase's sanity checks](bug-fifo-table-loses-sanity-checks.md)
 - [A flush during a compaction dropped a put that copies then unmasked](bug-flush-drops-masked-version.md)
+- [Copies showed a version that a flush and an overlapping compaction had each dropped](bug-flush-drops-rewrite-during-compaction.md)
+- [A frozen copy whose tenant the repository lacked was not reported](bug-frozen-copy-without-tenant-is-unlisted.md)
 - [A master that froze while it took over gave every tenant a false gap](bug-frozen-master-gaps-all.md)
 - [A full completed twice under one id](bug-full-completes-twice.md)
 - [A repository on full HDFS disks was not recognized as full](bug-full-hdfs-disks-not-recognized.md)
 - [A full just before a compaction's commit kept its purged tombstones](bug-full-keeps-purged-tombstones.md)
 - [A full of a split region chose another value among equal loaded keys](bug-full-misorders-split-loads.md)
 - [A full restored a loaded put that a compaction had dropped](bug-full-replays-purged-load.md)
+- [A full repository kept a failback from being abandoned](bug-full-repository-blocks-failback-abandon.md)
 - [A full repository refused promotions](bug-full-repository-refuses-promotions.md)
 - [A full repository refused restores](bug-full-repository-refuses-restores.md)
 - [A full repository stalled a running restore](bug-full-repository-stalls-running-restore.md)
@@ -114,6 +119,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A hold did not stop a running failback](bug-hold-ignored-by-running-failback.md)
 - [An imported retired key became the newest](bug-imported-retired-key-becomes-newest.md)
 - [An increment of a reverted cell corrupted the source's table](bug-increment-after-revert-corrupts-hfile.md)
+- [An incremental and `wait --time now` compared the clocks of two sites](bug-incremental-trusts-clocks.md)
 - [`backup start --incremental --wait` confirmed a full that was already running](bug-incremental-wait-returns-running-full.md)
 - [An interrupted promotion left coprocessors active for the applier](bug-interrupted-promotion-never-ends.md)
 - [A table attribute with an invalid value kept a copy's region from opening](bug-invalid-attribute-blocks-copies.md)
@@ -143,6 +149,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A restore to a long namespace made the remote master loop and fill HDFS](bug-long-namespace-loops-remote-master.md)
 - [A row key of 32,767 bytes stalled the standby](bug-long-row-key-stalls-standby.md)
 - [A tenant name of over 241 bytes stopped that tenant's collection](bug-long-tenant-name-stops-collection.md)
+- [A backlog after a loss was reported as a breach of the cap](bug-loss-reported-as-cap-breach.md)
 - [Backfill that an older repository lacked was reported as a loss of capture](bug-lost-backfill-blames-capture.md)
 - [A lost backfill was reported as a shorter gap than it caused](bug-lost-backfill-gap-too-short.md)
 - [Lost backfill set no metric](bug-lost-backfill-sets-no-metric.md)
@@ -176,6 +183,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A RegionServer that died in a NameNode outage could hide a gap](bug-namenode-outage-loses-loss-record.md)
 - [A NameNode outage during a WAL roll lost a whole WAL without a gap](bug-namenode-outage-skips-wal.md)
 - [A new namespace ended the pause of its predecessor](bug-new-namespace-ends-pause.md)
+- [`status` and `events` denied a tenant that the repository had](bug-new-tenant-unknown-to-reports.md)
 - [An adopted tenant had no standby after its failback](bug-no-standby-after-adopted-failback.md)
 - [A table name with a digit outside ASCII failed its tenant's fulls](bug-non-ascii-digit-fails-fulls.md)
 - [Lowering VERSIONS under NEW_VERSION_BEHAVIOR left extra rows in copies](bug-nvb-lowered-versions.md)
@@ -193,10 +201,12 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [An older repository repeated a promotion after its failback](bug-older-repository-repeats-promotion.md)
 - [An older repository undid holds, releases and revocations](bug-older-repository-reverts-controls.md)
 - [An older spool gave a recreated namespace a new id](bug-older-spool-changes-tenant-id.md)
+- [A gap after an older spool could be reported as a loss of the repository](bug-older-spool-reported-as-repository-loss.md)
 - [An older spool was reported as a loss of the repository](bug-older-spool-reports-repository-loss.md)
 - [An older spool made a revoked token valid](bug-older-spool-revives-revoked-token.md)
 - [An older spool stalled a namespace that was created again](bug-older-spool-stalls-recreated-namespace.md)
 - [A pin without a holder blocked an erasure](bug-orphaned-pin-blocks-erase.md)
+- [An entry too large for a shard stalled the other tenants of its RegionServer](bug-oversized-entry-stalls-other-tenants.md)
 - [A failback of a paused tenant waited instead of being refused](bug-paused-failback-waits.md)
 - [A resumed master logged an old truncation again](bug-paused-master-stale-ddl.md)
 - [A paused RegionServer confirmed a cut that it had lost](bug-paused-regionserver-corrupts-promoted-full.md)
@@ -235,10 +245,17 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A rejected alert blocked all later ones](bug-rejected-alert-blocks-later-alerts.md)
 - [A release let an empty namespace of a rebuilt source replace the only standby](bug-release-lets-empty-namespace-replace-standby.md)
 - [A loss of capture that only the remote site recorded sent no alert](bug-remote-capture-loss-sends-no-alert.md)
+- [A rollback of the remote HBase to a time after a promotion was not reported](bug-remote-rollback-after-promotion.md)
 - [A rollback of the remote HBase under a promoted copy was not reported as a loss](bug-remote-rollback-hides-promoted-loss.md)
+- [After a rollback of the remote HBase, a promoted copy kept a sync point that it lacked](bug-remote-rollback-keeps-sync-point.md)
+- [A rollback of the remote HBase promoted a tenant after a failback to a rebuilt source or by an earlier release](bug-remote-rollback-promotes-rebuilt-tenant.md)
+- [A rollback of the remote HBase promoted a tenant that had failed back](bug-remote-rollback-repeats-promotion.md)
+- [A rollback of the remote HBase brought back an erased tenant's standby](bug-remote-rollback-revives-erased-standby.md)
+- [Removing a recreated namespace sent the drop of its paused predecessor](bug-removal-sends-predecessors-drop.md)
 - [A removal after a drop hid the next namespace of that name](bug-remove-after-drop-hides-successor.md)
 - [Removing a `keep-*` key deleted the kept fulls](bug-removed-keep-key-expires.md)
 - [Removing a recreated namespace stopped eviction](bug-removed-successor-blocks-eviction.md)
+- [A throttle that `unthrottleUser(user)` removed stayed in copies](bug-removed-user-throttle-stays-in-copies.md)
 - [A repeated revert of a drop recreated a family that was dropped later](bug-repeated-revert-recreates-dropped-family.md)
 - [A repeated revert of a drop gave back revoked grants](bug-repeated-revert-restores-revoked-grant.md)
 - [`report` understated the worst age after a target was lowered](bug-report-understates-age.md)
@@ -276,8 +293,13 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A running revert brought back deleted rows](bug-revert-misses-compacted-delete.md)
 - [An old tombstone made a revert empty a column](bug-revert-nvb-old-tombstone.md)
 - [Reverts of two adjacent ranges left a repeated delete](bug-revert-of-earlier-range-misses-repeated-change.md)
+- [A bulk-loaded empty row key failed a revert](bug-revert-of-empty-row-key.md)
+- [The revert of a family's drop brought back deleted rows](bug-revert-of-family-drop-revives-deleted-rows.md)
 - [A running revert refilled a truncated table](bug-revert-refills-truncated-table.md)
+- [A revert brought back rows that were deleted while it added a family](bug-revert-revives-rows-deleted-during-reopen.md)
 - [A revert made a writable table `READONLY`](bug-revert-sets-readonly-again.md)
+- [A revert left its range's puts in a family that the range had added](bug-revert-skips-puts-of-added-family.md)
+- [The revert of a family's drop brought back part of a large deleted row](bug-revert-slices-miss-row-delete.md)
 - [One frequently written column failed a revert](bug-revert-stalls-on-hot-column.md)
 - [An uncovered old version kept a revert from restoring its column](bug-revert-stops-at-uncovered-version.md)
 - [A revert refilled a column that a version delete had emptied](bug-revert-undoes-later-version-delete.md)
@@ -292,6 +314,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A failback left the fence of a forgotten promotion](bug-rollback-leaves-source-fenced.md)
 - [A new configuration expired the backups of an intact repository](bug-runbook-init-expires-backups.md)
 - [A stalled S3 PUT stopped a tenant's backups](bug-s3-put-has-no-timeout.md)
+- [A scrub took two short outages of an object for damage](bug-scrub-adds-short-outages.md)
 - [A second, wider revert left columns empty](bug-second-revert-restores-nothing.md)
 - [`seed export` needed an operator's token at the source](bug-seed-export-needs-operator-token.md)
 - [A server clock that was briefly ahead stopped scheduled fulls and drills](bug-server-clock-step-stops-fulls.md)
@@ -300,13 +323,17 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A server without the repository kept its tenants](bug-server-without-repository-keeps-tenants.md)
 - [A brief backlog after a spool swap gave a tenant a new id](bug-shard-pressure-changes-tenant-id.md)
 - [A simulation seed did not always repeat its run](bug-simulation-seed-does-not-repeat.md)
+- [A WAL with one replica lost an acknowledged row at the source](bug-single-replica-wal-loses-source-edits.md)
 - [Writes while HBase ran without the plugin were lost without a gap](bug-site-without-plugin-loses-writes.md)
 - [A slow proof of net changes restarted forever](bug-slow-proof-restarts-forever.md)
 - [A WAL entry that took over 20 s stalled its RegionServer's tenants](bug-slow-wal-entry-stalls-server.md)
+- [The source showed replaced values again, which stock HBase had discarded](bug-source-keeps-replaced-values.md)
 - [An outage during a restore to the source blocked other restores](bug-source-outage-blocks-remote-restores.md)
 - [A namespace whose drop a rollback undid got no backups](bug-source-rollback-revives-namespace.md)
+- [After a rollback of the source's HDFS, a newer tenant could not be removed](bug-source-rollback-stalls-newer-tenant.md)
 - [A rollback of the source's HDFS was noticed only by the next full](bug-source-rollback-undetected.md)
 - [A compaction after a split purged a tombstone without a marker](bug-split-compaction-purge-not-logged.md)
+- [On a full spool, a split made later region openings gaps](bug-split-on-full-spool-causes-gaps.md)
 - [A split during a scan brought back deleted rows at the source](bug-split-revives-compacted-file.md)
 - [With `hbase.wal.split.to.hfile`, a crash changed the source without log or gap](bug-split-to-hfile-changes-source.md)
 - [With `hbase.wal.split.to.hfile`, a crash changed a standby](bug-split-to-hfile-changes-standby.md)
@@ -316,6 +343,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [An obsolete bulk load kept the budget for held files](bug-stale-load-holds-fill-wal-budget.md)
 - [A differential full kept the sequence ids of a table's former regions](bug-stale-tombstone-sequence-ids.md)
 - [One tenant whose capture stalled stopped every other full](bug-stalled-tenant-blocks-all-fulls.md)
+- [A change of the store file tracker let a revoked owner read the standby](bug-standby-alter-restores-revoked-owner.md)
 - [A reloaded standby table linked to MOB files that HBase's cleaner may archive](bug-standby-clone-links-mob-files.md)
 - [A version delete removed loaded cells with the greatest timestamp from the standby](bug-standby-drops-max-timestamp-cells.md)
 - [WAL replay brought a dropped family's cells back to the standby](bug-standby-replays-dropped-family.md)
@@ -337,10 +365,13 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A truncated S3 listing was not retried](bug-truncated-s3-listing-not-retried.md)
 - [A truncation after a split deleted files that snapshots, clones and capture needed](bug-truncation-deletes-split-parent.md)
 - [A truncation removed a table's grants from the standby](bug-truncation-removes-standby-grants.md)
+- [Agents that reached different servers exceeded `link.bandwidth`](bug-two-arbiters-exceed-bandwidth.md)
 - [Two lost commit files deleted all of a tenant's backups](bug-two-lost-commits-delete-backups.md)
 - [A revert overwrote a later write after another was repeated and undone](bug-undone-revert-hides-later-write.md)
 - [`uninstall` missed a running agent of an earlier release](bug-uninstall-misses-older-agents.md)
 - [A reinstall left no gap if the earlier plugin kept no counters](bug-uninstall-without-counters-leaves-no-gap.md)
+- [The master's journal counted against no cap](bug-unread-journal-exceeds-cap.md)
+- [A lost HDFS block stalled the baseline that should replace it](bug-unreadable-block-stalls-rebaseline.md)
 - [One unreadable snapshot stopped the pinned cap for all](bug-unreadable-snapshot-stops-pinned-cap.md)
 - [Unsealed schema changes counted against no cap](bug-unsealed-ddl-exceeds-cap.md)
 - [One cell of type `Maximum` gave a RegionServer's other tenants a gap](bug-untyped-cell-gives-all-tenants-a-gap.md)
@@ -351,9 +382,11 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [One table attribute aborted every RegionServer of the remote site](bug-user-coprocessors-abort-remote-hbase.md)
 - [An object that returned late broke `verify`](bug-verify-crashes-after-late-put-back.md)
 - [`verify` printed `ok` while damage remained](bug-verify-ignores-damage.md)
+- [`verify` of a promoted tenant skipped its earlier backups](bug-verify-name-skips-origin.md)
 - [A crashed verification blocked an erasure](bug-verify-pin-blocks-erase.md)
 - [Each version delete could scan a whole row under the region's lock](bug-version-delete-scans-wide-row.md)
 - [Waiting requests for incrementals blocked the API](bug-waiting-requests-block-api.md)
+- [A WAL entry that exceeded an agent's heap stalled every tenant](bug-wal-entry-must-fit-heap.md)
 - [HBase's WAL replay brought back cells that backups lacked](bug-wal-replay-not-logged.md)
 - [A WAL that was truncated just after its split lost writes without a gap](bug-wal-truncated-before-region-opening.md)
 - [An unacknowledged alert was forgotten](bug-webhook-drops-unacknowledged-alerts.md)

@@ -12,7 +12,7 @@ All ran on one machine of 32 cores that other work shared.
 | 7bf36cb7 with that fix | 88 to 369 | 1,064 in 49 min, complete | Two findings from [a load that was compacted before its marker](bug-load-compacted-before-its-marker.md). No wrong result. It reached the emptied spool, and attempted every restore. |
 | f5274308 with both fixes | 80 to 230 | over 547, stopped in round 4 | No finding. Stopped to free the machine. |
 | a75b2f55 | 54 to 357 after the first three minutes, median 224 | 1,113 in 63 min, complete | No finding, and every restore was attempted. It was started once. |
-| b473b993 | not recorded | over 460 when it was traced | [The source lost a row in a WAL with one replica](bug-single-replica-wal-loses-source-edits.md). |
+| b473b993 | about 35 to 240 | 774, stopped in round 4 | [The source lost a row in a WAL with one replica](bug-single-replica-wal-loses-source-edits.md). All findings were that row. The campaign has not run with the fix. |
 
 ## The run on a75b2f55
 
