@@ -73,20 +73,25 @@ Two testers (models) then tried the fixes up to a9f5ddc4. They found three incom
 They ran cell TTLs under moves, splits and kills (520,000 mutations), the journal's limit, barriers with a clock 20 s ahead, entries of up to 110 MB, reverts of a family's drop and rollbacks of the remote HBase.
 No independent tester has tried the later fixes, nor those of older spools, full-spool hooks, two arbiters, the collapsed link, lost blocks, the scrub, concurrent reverts or abandonment with a full repository.
 
-REPRO_RESULT
+The 133 scripts of earlier finds were run once each, spread over b8c347d1, edca5d2c and 122c8983. 125 passed, and none failed.
+
+- No verdict: `paused-master-stale-ddl` (three of its four attempts passed before it broke off), `paused-regionserver-corrupts-promoted-full` (a RegionServer had not started yet) and [`revert-wide-row-exhausts-heap`](bug-revert-wide-row-exhausts-heap.md).
+- Not run: `large-batches-exhaust-agent-heap`, `long-family-name-not-restorable`, `many-tables-with-grants-stall-all`, `stale-load-holds-fill-wal-budget` and `user-coprocessors-abort-remote-hbase`.
+
+`bin/tallow demo` passed from a fresh clone of 92e87f1b. The [campaign](faults-seed-205.md) has no complete run since a75b2f55.
 
 ## Cost
 
-Three alternating runs of `tools/cost-benchmark` with 120 tenants, on a noisy host. No run had a wrong row. One run of ec867721 did not finish its full, and the first run of each ended before the standbys had caught up.
+Three alternating runs of `tools/cost-benchmark` with 120 tenants. No run failed or had a wrong row. The second run of 8e4a7e27 had a noisy host, and gave its worst age, full and restore.
 
-| median (range) during a full | ec867721 | 02e17945 |
+| median (range) during a full | ec867721 | 8e4a7e27 |
 | --- | --- | --- |
-| remote NameNode calls per second | 447 (330–477) | 539 (526–591) |
-| source NameNode calls per second | 482 (355–484) | 493 (463–511) |
-| cores | 6.0 (5.1–6.2) | 6.0 (5.7–6.5) |
-| worst recovery-point age, s | 15.9 (14.6–28.3) | 16.7 (15.3–17.2) |
-| full, s | 32.3 (29.2 to unfinished) | 35.3 (30.2–41.7) |
-| restore, s | 6.8 (5.4–11.4) | 7.8 (6.0–8.2) |
+| remote NameNode calls per second | 433 (432–491) | 591 (585–684) |
+| source NameNode calls per second | 492 (476–497) | 503 (493–574) |
+| cores | 6.3 (6.2–6.6) | 6.5 (6.4–6.6) |
+| worst recovery-point age, s | 15.1 (15.0–17.1) | 15.3 (14.6–18.6) |
+| full, s | 34.2 (30.3–35.5) | 31.3 (31.2–39.5) |
+| restore, s | 6.5 (6.5–7.6) | 6.9 (5.5–8.4) |
 
 ## Leads, each seen once or only read
 
