@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.tallow</groupId>
   <artifactId>tallow</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>Backup and site sync for multi-tenant Apache HBase.</description>
 

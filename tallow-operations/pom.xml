@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tallow-operations</artifactId>
   <description>Status, events, alerts and access.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.tallow</groupId>
     <artifactId>tallow</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>tallow-server</artifactId>
   <description>The remote-site process.</description>
