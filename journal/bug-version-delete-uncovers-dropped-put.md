@@ -10,4 +10,4 @@
   Never applying `MIN_VERSIONS` in a minor compaction would make every such table keep expired versions until its next major one.
 - **Fix.** For 1 and 2, the delete discards the puts that were excess before it and that the tracker does not mask. That costs a version delete one more read of its column.
   For 3, a compaction that may lack a version delete applies the TTL as of the first write that it does not read. `VersionDeleteTest` has each cause.
-- **Not covered.** A version tombstone in a loaded file does not defer the TTL, nor does any at a promoted standby.
+- **Later.** The hooks did not see a version tombstone in a loaded file, or one that an applier had written without the WAL before a promotion. Any loaded file and any such write now count as a possible version delete.

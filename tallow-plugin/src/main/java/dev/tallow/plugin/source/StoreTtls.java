@@ -83,7 +83,7 @@ final class StoreTtls {
   /** Accounts for the files of the opening. */
   void trackOpenedFiles() {
     Collection<HStoreFile> files = store.getStorefiles();
-    files.forEach(file -> versionDeleteWritePoint.accumulate(file.getMaxSequenceId() - 1));
+    files.forEach(this::trackUnknownFile);
     hadFileToRead = files.stream().anyMatch(StoreTtls::needsRead);
     Optional<SweepRecord> record = hadFileToRead ? SweepRecord.findRecord(store) : Optional.empty();
     for (HStoreFile file : files) {
@@ -92,6 +92,11 @@ final class StoreTtls {
           .filter(known -> known.files().contains(name))
           .ifPresentOrElse(known -> addRecordedFile(name, known), () -> addFile(file));
     }
+  }
+
+  /** No metadata says whether a file has a version tombstone. */
+  private void trackUnknownFile(HStoreFile file) {
+    versionDeleteWritePoint.accumulate(file.getMaxSequenceId() - 1);
   }
 
   private synchronized void addRecordedFile(String name, SweepRecord record) {
@@ -106,6 +111,7 @@ final class StoreTtls {
     // The greatest timestamp may be that of a version tombstone.
     long maxTimestamp =
         Math.min(file.getMaximumTimestamp().orElse(Long.MAX_VALUE), Long.MAX_VALUE - 1) + 1;
+    trackUnknownFile(file);
     clearScopeIfUniform();
     unsweptFiles.add(file.getPath().getName());
     if (needsRead(file)) {
@@ -172,6 +178,7 @@ final class StoreTtls {
 
   void trackUnknownTombstone() {
     maxTombstoneTimestamp.accumulate(Long.MAX_VALUE);
+    versionDeleteWritePoint.accumulate(store.getHRegion().getMVCC().getWritePoint());
   }
 
   void trackFlush() {
