@@ -21,5 +21,20 @@ A table's lists are lost with its directory. So is HBase's `.tabledesc`, whose a
 A store with a newer file that the list lacks is not checked: a RegionServer with an older plugin may have compacted it, and a rolling upgrade would reload tables.
 
 - **Cost.** One small file for each flush or compaction at the remote site, and a second reading of each file's trailer when a region opens. Not measured.
-- **Not covered.** The loss of a file before the first opening of a new region (a clone, or a split's daughter). If the log enables a table between the loss of its directory and the next scrub, HBase's procedure never ends, and the standby stalls. With the `FILE` tracker, a region with a missing or corrupt file still does not open, which is reported.
+- **Not covered.** If the log enables a table between the loss of its directory and the next scrub, HBase's procedure never ends, and the standby stalls. With the `FILE` tracker, a region with a missing or corrupt file still does not open, which is reported.
 - **Tests.** `StandbyFileCases.promotionFirstLoadsATableThatWasDamagedWhileDisabled` and `onlyAnUnexplainedRemovalOfAFileIsALoss`.
+
+## New regions
+
+A split's daughter, a merged region and a clone had no list until they first opened, so a file that vanished before then left no evidence.
+
+| option | why not, or why |
+| --- | --- |
+| The master lists the files that it has created | Misses a parent's file that vanished after the parent's close. |
+| The region finds its parents among its table's directories | Creating a table of 2,000 regions would read four million files. |
+| **The first list is derived from the parents' lists** | Chosen. Each listed file that overlaps the new region's rows must have a link or reference there. |
+
+The master does that for a split or merge, before it assigns the region. A clone has no such hook, but its region has the id and keys of the staging table's, so it finds that list itself.
+
+- **Cost.** Two NameNode calls for each store of a region that opens for the first time, and one for any other; a split also reads each of the parent's trailers at most once. Not measured.
+- **Tests.** `StandbyFileCases.fileThatIsDeletedBeforeAFirstOpeningIsALoss` and `fileThatIsDeletedBeforeACloneIsALoss`.

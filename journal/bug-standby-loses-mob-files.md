@@ -15,7 +15,7 @@
 
 A standby of release 0.4.0 gets one major compaction, which moves its values inline. A promoted copy and a restored table keep the greatest threshold too, with a warning, and a failback gives the source its own back.
 
-The source's own tables stay exposed, also when a restore or failback replaces them. Both remedies harm there: a threshold changes the tenant's schema and its compaction load, and a greater `hbase.mob.min.age.archive` keeps deleted values on disk for ever.
+The source's own tables have [another remedy](bug-source-loses-mob-files.md).
 
 ## Detection
 

@@ -428,6 +428,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A family's ZSTD dictionary path aborted remote RegionServers](bug-zstd-dictionary-path-aborts-remote-hbase.md)
 - [A burst of DDL gives gaps without any fault](bug-ddl-burst-gives-gaps.md)
 - [A spool's rollback raised the times of unread writes without a gap](bug-rollback-raises-times-without-gap.md)
+- [HBase's cleaner deleted the source's MOB values after a split](bug-source-loses-mob-files.md)
 - [With every agent down, a breach's webhook waited for an agent](bug-breach-alert-waits-for-agent.md)
 - [A failback warns of removed changes although no client made one](bug-failback-warns-without-change.md)
 - [A repair waited for the comparison slots of other tenants' fulls](bug-repair-waits-for-comparison-slot.md)

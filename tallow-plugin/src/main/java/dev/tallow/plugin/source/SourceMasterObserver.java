@@ -27,6 +27,8 @@ public final class SourceMasterObserver implements MasterCoprocessor {
           MasterServices master = ((HasMasterServices) environment).getMasterServices();
           services = master;
           if (PluginLinkage.findSourceFault().isEmpty()) {
+            CoprocessorReload.getServerState(
+                master, MobFileCleaner.class, () -> MobFileCleaner.startChore(master));
             SpoolBinding.publishClusterId(master);
             MasterPresence shared =
                 CoprocessorReload.getServerState(

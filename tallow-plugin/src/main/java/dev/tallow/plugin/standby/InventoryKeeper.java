@@ -1,5 +1,6 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.StoreFileContent;
 import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
@@ -15,7 +16,6 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.RegionReplicaUtil;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
-import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.regionserver.Region;
 import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.StoreFile;
@@ -42,6 +42,18 @@ final class InventoryKeeper {
 
   InventoryKeeper(RegionGate gate) {
     this.gate = gate;
+  }
+
+  /** Gives the clone of a staging region its first lists. A failure only leaves it without them. */
+  void inheritFiles(Region region) {
+    for (ColumnFamilyDescriptor family : listFamilies(region)) {
+      try {
+        getInventory(region, family)
+            .inheritFiles(List.of(InheritedFiles.getStagingRegion(region.getRegionInfo())));
+      } catch (IOException e) {
+        LOG.warn("Cannot compare region {} with its staging table", region.getRegionInfo(), e);
+      }
+    }
   }
 
   /** Records the loss of a file of {@code region}, whose stores must be closed. */
@@ -73,8 +85,7 @@ final class InventoryKeeper {
         Path file = inventory.getPath(name);
         var fileSystem = file.getFileSystem(configuration);
         try {
-          HFile.createReader(fileSystem, inventory.getContentStatus(name).getPath(), configuration)
-              .close();
+          StoreFileContent.openReader(configuration, file).close();
         } catch (IOException | RuntimeException e) {
           if (StoreFileScrubber.isDamage(e)
               && fileSystem.exists(file)

@@ -22,6 +22,7 @@ import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.PleaseHoldException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.TableDescriptor;
@@ -177,6 +178,22 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     } catch (IOException e) {
       RunningDdl.<RuntimeException>refuseUndeclared(e);
     }
+  }
+
+  @Override
+  public void preSplitRegionBeforeMETAAction(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      byte[] splitRow,
+      List<Mutation> metaEntries) {
+    InheritedFiles.recordSplit(Objects.requireNonNull(master), splitRow);
+  }
+
+  @Override
+  public void postMergeRegionsCommitAction(
+      ObserverContext<MasterCoprocessorEnvironment> context,
+      RegionInfo[] parents,
+      RegionInfo merged) {
+    InheritedFiles.recordMerge(Objects.requireNonNull(master), List.of(parents), merged);
   }
 
   @Override

@@ -1,12 +1,15 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.StoreFileContent;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -17,8 +20,9 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.RegionInfo;
-import org.apache.hadoop.hbase.io.HFileLink;
+import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.apache.hadoop.hbase.util.FSTableDescriptors;
@@ -40,6 +44,8 @@ public final class StoreInventory {
   private static final Pattern LINE = Pattern.compile("(\\S+) (-?\\d{1,19})\n");
 
   private final Configuration configuration;
+  private final RegionInfo region;
+  private final ColumnFamilyDescriptor family;
   private final FileSystem fileSystem;
   private final Path storeDirectory;
   private final Path path;
@@ -49,6 +55,8 @@ public final class StoreInventory {
       throws IOException {
     Path directory = getDirectory(configuration, region.getTable());
     this.configuration = configuration;
+    this.region = region;
+    this.family = family;
     fileSystem = directory.getFileSystem(configuration);
     storeDirectory =
         new Path(
@@ -97,6 +105,63 @@ public final class StoreInventory {
         .results()
         .forEach(line -> expiryByFile.put(line.group(1), Long.parseLong(line.group(2))));
     return expiryByFile;
+  }
+
+  /**
+   * Writes the first list of a region that has not opened yet, from those of its closed {@code
+   * parents}, and records a loss if it lacks one of their rows' files. A parent without a list,
+   * such as one that does not exist, adds nothing.
+   */
+  void inheritFiles(List<RegionInfo> parents) throws IOException {
+    if (fileSystem.exists(path)) {
+      return;
+    }
+    Map<String, Long> expiryByFile = new HashMap<>();
+    for (RegionInfo parent : parents) {
+      StoreInventory parentInventory = new StoreInventory(configuration, parent, family);
+      if (fileSystem.exists(parentInventory.path)) {
+        Optional<String> loss = findRecordedLoss(configuration, parent.getTable());
+        if (loss.isEmpty()) {
+          loss = parentInventory.findMissingFile();
+        }
+        if (loss.isEmpty()) {
+          loss = matchFiles(parentInventory, expiryByFile);
+        }
+        if (loss.isPresent()) {
+          recordLoss(loss.get());
+        }
+      }
+    }
+    if (!expiryByFile.isEmpty()) {
+      writeFiles(expiryByFile);
+    }
+  }
+
+  /** Adds the links and references to the files of {@code parent}, or describes a missing one. */
+  private Optional<String> matchFiles(StoreInventory parent, Map<String, Long> expiryByFile)
+      throws IOException {
+    Set<String> storedNames = listStoredFiles().keySet();
+    Map<String, Long> parentFiles = parent.readFiles();
+    parentFiles.keySet().retainAll(parent.listStoredFiles().keySet());
+    for (Map.Entry<String, Long> file : parentFiles.entrySet()) {
+      Path parentFile = parent.getPath(file.getKey());
+      String content = StoreFileContent.getStatus(configuration, parentFile).getPath().getName();
+      List<String> names = storedNames.stream().filter(name -> name.contains(content)).toList();
+      names.forEach(name -> expiryByFile.put(name, file.getValue()));
+      if (names.isEmpty() && overlapsRegion(parentFile)) {
+        return Optional.of("store %s lacks its part of %s".formatted(storeDirectory, parentFile));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean overlapsRegion(Path file) throws IOException {
+    try (HFile.Reader reader = StoreFileContent.openReader(configuration, file)) {
+      byte[] endKey = region.getEndKey();
+      return reader.getFirstRowKey().isPresent()
+          && Bytes.compareTo(reader.getLastRowKey().orElseThrow(), region.getStartKey()) >= 0
+          && (endKey.length == 0 || Bytes.compareTo(reader.getFirstRowKey().get(), endKey) < 0);
+    }
   }
 
   /** Describes a listed file that is missing or empty. The store must be closed. */
@@ -149,7 +214,7 @@ public final class StoreInventory {
   /** HBase skips an HFile of length zero without an error. */
   private boolean hasContent(String name) throws IOException {
     try {
-      return getContentStatus(name).getLen() > 0;
+      return StoreFileContent.getStatus(configuration, getPath(name)).getLen() > 0;
     } catch (FileNotFoundException e) {
       return false;
     }
@@ -157,17 +222,6 @@ public final class StoreInventory {
 
   Path getPath(String name) {
     return new Path(storeDirectory, name);
-  }
-
-  /** Returns the status of the HFile that file {@code name} is, links to or refers to. */
-  FileStatus getContentStatus(String name) throws IOException {
-    Path file = getPath(name);
-    if (!HFileLink.isHFileLink(file) && StoreFileInfo.isReference(file)) {
-      file = StoreFileInfo.getReferredToFile(file);
-    }
-    return HFileLink.isHFileLink(file)
-        ? HFileLink.buildFromHFileLinkPattern(configuration, file).getFileStatus(fileSystem)
-        : fileSystem.getFileStatus(file);
   }
 
   /** Moves file {@code name} out of the store. It is deleted with the table. */

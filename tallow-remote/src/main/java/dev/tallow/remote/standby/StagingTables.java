@@ -12,7 +12,8 @@ public final class StagingTables {
 
   private StagingTables() {}
 
-  static String formatName(String table) {
+  /** The plugin computes this name too, to compare a clone with its staging table. */
+  public static String formatName(String table) {
     return PREFIX + UUID.nameUUIDFromBytes(table.getBytes(StandardCharsets.UTF_8));
   }
 

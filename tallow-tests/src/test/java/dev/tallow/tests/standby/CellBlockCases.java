@@ -7,6 +7,7 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.CellBlockCase;
 import dev.tallow.plugin.source.SourceRegionServerObserver;
+import dev.tallow.tests.restore.InterferingObserver;
 import java.io.IOException;
 import java.util.Map;
 import org.apache.hadoop.hbase.coprocessor.CoprocessorHost;
@@ -20,6 +21,7 @@ interface CellBlockCases {
   static ClusterSpec createSpec() {
     return new ClusterSpec()
         .withRegionServers(1)
+        .withHBaseJar(InterferingObserver.locateClasses())
         .withSiteProperty(
             Site.SOURCE,
             CoprocessorHost.REGIONSERVER_COPROCESSOR_CONF_KEY,

@@ -8,12 +8,17 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Streams;
 import com.google.common.io.Files;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.MobFamilies;
 import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.plugin.standby.StoreInventory;
 import dev.tallow.remote.catalog.StandbyState.Phase;
+import dev.tallow.remote.standby.StagingTables;
 import dev.tallow.remote.standby.StandbyControl;
+import dev.tallow.remote.standby.StandbyReplica;
 import java.io.File;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -34,6 +39,7 @@ import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
@@ -174,6 +180,71 @@ interface StandbyFileCases {
       getFileSystem().delete(findStoreFile(name), false);
       admin.splitRegionAsync(admin.getRegions(name).get(0).getRegionName(), MOB).get();
       assertThat(cluster.scrubTable("default", "inventory").orElseThrow().isDamaged()).isTrue();
+    }
+  }
+
+  /** In the split, the rows a and z leave one daughter without any part of their files. */
+  @ParameterizedTest
+  @CsvSource({"split,false", "split,true", "merge,false", "merge,true"})
+  default void fileThatIsDeletedBeforeAFirstOpeningIsALoss(String operation, boolean isDeleted)
+      throws Exception {
+    TableName name = TableName.valueOf("inherited_" + operation + isDeleted);
+    TableDescriptorBuilder descriptor =
+        TableDescriptorBuilder.newBuilder(name)
+            .setColumnFamily(ColumnFamilyDescriptorBuilder.of("d"))
+            .setCompactionEnabled(false);
+    if (isDeleted) {
+      descriptor.setCoprocessor(ReferenceDeleter.class.getName());
+    }
+    try (Admin admin = getRemoteConnection().getAdmin();
+        Table table = getRemoteConnection().getTable(name);
+        HBaseStandby cluster = new HBaseStandby(openSite())) {
+      admin.createTable(descriptor.build(), new byte[][] {{'z', 'z'}});
+      for (String rows : List.of("a", "by", "z")) {
+        for (byte row : Bytes.toBytes(rows)) {
+          table.put(new Put(new byte[] {row}).addColumn(Bytes.toBytes("d"), MOB, MOB));
+        }
+        admin.flush(name);
+      }
+      byte[][] regions =
+          admin.getRegions(name).stream().map(RegionInfo::getRegionName).toArray(byte[][]::new);
+
+      if (operation.equals("split")) {
+        admin.splitRegionAsync(regions[0], MOB).get();
+      } else {
+        admin.mergeRegionsAsync(regions, /* forcible= */ false).get();
+      }
+
+      assertThat(StoreInventory.findRecordedLoss(getConfiguration(), name).isPresent())
+          .isEqualTo(isDeleted);
+      if (isDeleted) {
+        assertThat(cluster.scrubTable("default", name.getNameAsString()).orElseThrow().isDamaged())
+            .isTrue();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  default void fileThatIsDeletedBeforeACloneIsALoss(boolean isDeleted) throws Exception {
+    ScriptedTenant tenant = createTenant("inherited_clone" + isDeleted);
+    TableSchema schema = SchemaConverter.fromHBase(tenant.describeTable().build());
+    String staging = StagingTables.formatName(schema.name());
+    try (HBaseStandby cluster = new HBaseStandby(openSite());
+        StandbyReplica replica = cluster.claim(tenant.id, tenant.getState().epoch() + 1)) {
+      replica.createStagingTable(schema.withName(staging), List.of());
+      replica.writeCells(staging, List.of(tenant.addCell(PUT, "r1", "d:q", 1)));
+      replica.setTableEnabled(staging, false);
+      if (isDeleted) {
+        getFileSystem().delete(findStoreFile(TableName.valueOf(tenant.id.name(), staging)), false);
+      }
+
+      replica.replaceTable(schema, staging);
+
+      assertThat(
+              StoreInventory.findRecordedLoss(getConfiguration(), tenant.getTableName())
+                  .isPresent())
+          .isEqualTo(isDeleted);
     }
   }
 
