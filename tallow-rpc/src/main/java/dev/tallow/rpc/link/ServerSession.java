@@ -107,6 +107,10 @@ final class ServerSession implements SendQueue.Destination, FrameChannel.Listene
     return isUp() && clock.millis() - receiveTime < STALL_MILLIS;
   }
 
+  long getReceiveTime() {
+    return receiveTime;
+  }
+
   @Override
   public long getAvailableBytes(Lane lane) {
     return isResponsive() ? pool.getAvailableBytes(lane) : 0;

@@ -52,6 +52,7 @@ final class ServerSet {
   private final RateMeter deliveryRate = new RateMeter(RATE_DECAY);
   private long meteredBytes;
   private long downTime;
+  private long linkSilenceTime;
   private boolean stopping;
   private volatile Placement placement = Placement.NONE;
 
@@ -79,6 +80,7 @@ final class ServerSet {
         session.close("it was removed from " + LinkSettings.SERVERS.key());
       }
     }
+    closeSilentSessions();
     sessions.values().removeIf(ServerSession::isClosed);
     serverNames.keySet().retainAll(addresses);
     long now = clock.millis();
@@ -90,6 +92,23 @@ final class ServerSet {
           && Math.abs(now - connectTimes.getOrDefault(address, 0L)) >= RECONNECT_MILLIS) {
         connectTimes.put(address, now);
         connect(address);
+      }
+    }
+  }
+
+  /**
+   * While one server answers, another's silence is not the link's. The other servers take over its
+   * work after {@code node.session-timeout}, so its tenants need not wait for {@code link.timeout}.
+   */
+  private void closeSilentSessions() {
+    long now = clock.millis();
+    if (listResponsive().isEmpty()) {
+      linkSilenceTime = now;
+    }
+    long timeoutMillis = settings.get().get(SiteSettings.SESSION_TIMEOUT).toMillis();
+    for (ServerSession session : listUp()) {
+      if (now - Math.max(linkSilenceTime, session.getReceiveTime()) > timeoutMillis) {
+        session.close("it was silent for " + timeoutMillis + " ms while another server answered");
       }
     }
   }

@@ -42,6 +42,19 @@ final class BenchOptions {
           Map.entry("dfs.client.block.write.locateFollowingBlock.initial.delay.ms", "400"),
           Map.entry("dfs.client.block.write.locateFollowingBlock.retries", "5"));
 
+  /** Lets a few RegionServers and DataNodes take the writes of a large cluster. */
+  private static final Map<String, String> CAPACITY_PROPERTIES =
+      Map.of(
+          "hbase.regionserver.handler.count", "30",
+          "hbase.hstore.blockingStoreFiles", "64",
+          "hbase.hstore.compaction.min", "8",
+          "hbase.regionserver.region.split.policy",
+              "org.apache.hadoop.hbase.regionserver.ConstantSizeRegionSplitPolicy",
+          "hbase.master.cleaner.interval", "30000",
+          "hbase.regionserver.hlog.blocksize", "268435456",
+          "dfs.blocksize", "33554432",
+          "dfs.namenode.handler.count", "32");
+
   @Parameters(
       paramLabel = "PROFILE",
       description = "ci, scaled, compressed, tamsin, reference or tenfold.")
@@ -184,7 +197,7 @@ final class BenchOptions {
   ClusterSpec buildSpec(ScenarioPlan plan) {
     ClusterSpec spec = buildProfileSpec(plan);
     if (!plan.faultTimeout().isZero()) {
-      useStockTimeouts(spec)
+      configureForPeakLoad(spec)
           .withNodes(Site.SOURCE, Role.MASTER, 2)
           .withNodes(Site.SOURCE, Role.DATANODE, 3)
           .withNodes(Site.REMOTE, Role.DATANODE, 3);
@@ -201,12 +214,18 @@ final class BenchOptions {
     return applyOverrides(spec);
   }
 
-  /** Gives Tallow its default intervals, and HBase and HDFS their stock timeouts. */
-  static ClusterSpec useStockTimeouts(ClusterSpec spec) {
+  /** Gives Tallow its default intervals, and HBase and HDFS stock timeouts and large heaps. */
+  static ClusterSpec configureForPeakLoad(ClusterSpec spec) {
     for (Site site : Site.values()) {
       STOCK_TIMEOUTS.forEach((key, value) -> spec.withSiteProperty(site, key, value));
+      CAPACITY_PROPERTIES.forEach((key, value) -> spec.withSiteProperty(site, key, value));
     }
-    return spec.withoutShortIntervals();
+    return spec.withoutShortIntervals()
+        .withHeap(Role.REGIONSERVER, "6g")
+        .withG1RegionServers()
+        .withHeap(Role.MASTER, "2g")
+        .withHeap(Role.NAMENODE, "2g")
+        .withHeap(Role.DATANODE, "1g");
   }
 
   /** Returns Tallow, or the system that {@code --peer} selects. */

@@ -5,8 +5,6 @@ import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Units;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.CommonOptions;
-import dev.tallow.devcluster.Role;
-import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.TemporaryCluster;
 import dev.tallow.devcluster.TemporaryClusterOptions;
 import dev.tallow.devcluster.TrafficOptions;
@@ -16,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -31,19 +28,6 @@ import picocli.CommandLine.Option;
 final class LiveCommand implements Callable<Integer> {
   /** The source, the repository and the standby each hold the log. */
   private static final int LOG_COPY_COUNT = 3;
-
-  /** Lets a few RegionServers and one DataNode per site take the writes of a large cluster. */
-  private static final Map<String, String> CAPACITY_PROPERTIES =
-      Map.of(
-          "hbase.regionserver.handler.count", "30",
-          "hbase.hstore.blockingStoreFiles", "64",
-          "hbase.hstore.compaction.min", "8",
-          "hbase.regionserver.region.split.policy",
-              "org.apache.hadoop.hbase.regionserver.ConstantSizeRegionSplitPolicy",
-          "hbase.master.cleaner.interval", "30000",
-          "hbase.regionserver.hlog.blocksize", "268435456",
-          "dfs.blocksize", "33554432",
-          "dfs.namenode.handler.count", "32");
 
   @Mixin CommonOptions common;
   @Mixin BenchOptions options;
@@ -100,17 +84,8 @@ final class LiveCommand implements Callable<Integer> {
   }
 
   ClusterSpec buildSpec(ScenarioPlan plan) {
-    ClusterSpec spec =
-        BenchOptions.useStockTimeouts(options.buildProfileSpec(plan))
-            .withHeap(Role.REGIONSERVER, "6g")
-            .withG1RegionServers()
-            .withHeap(Role.MASTER, "2g")
-            .withHeap(Role.NAMENODE, "2g")
-            .withHeap(Role.DATANODE, "1g");
-    for (Site site : Site.values()) {
-      CAPACITY_PROPERTIES.forEach((key, value) -> spec.withSiteProperty(site, key, value));
-    }
-    return options.applyOverrides(spec);
+    return options.applyOverrides(
+        BenchOptions.configureForPeakLoad(options.buildProfileSpec(plan)));
   }
 
   private double measureControlCalls(ScenarioPlan plan, Duration warmUpDuration)

@@ -18,6 +18,8 @@ enum PeakFault {
   DATANODE_KILLED(Site.SOURCE, true, Length.SHORT, Role.DATANODE),
   DATANODE_PAUSED(Site.SOURCE, false, Length.PIPELINE_RECOVERY, Role.DATANODE),
   REMOTE_DATANODE_PAUSED(Site.REMOTE, false, Length.SHORT, Role.DATANODE),
+  ZOOKEEPER_PAUSED(Site.SOURCE, false, Length.SHORT, Role.ZOOKEEPER),
+  REMOTE_ZOOKEEPER_PAUSED(Site.REMOTE, false, Length.SHORT, Role.ZOOKEEPER),
   NAMENODE_PAUSED(Site.SOURCE, false, Length.PIPELINE_RECOVERY, Role.NAMENODE),
   REGIONSERVER_KILLED(Site.SOURCE, true, Length.REGION_RECOVERY, Role.REGIONSERVER),
   HOST_SILENT(
@@ -29,7 +31,7 @@ enum PeakFault {
       Role.AGENT,
       Role.MASTER);
 
-  /** How long the nodes stay away. */
+  /** How long the nodes stay away at least. */
   enum Length {
     /** Twice the target, and less than any timeout of HBase or HDFS. */
     SHORT,

@@ -34,7 +34,8 @@ import org.apache.hadoop.hdfs.HAUtil;
 
 /**
  * Injects one fault at a time beside the log and the fulls. Its nodes stay away for longer than the
- * target, so the figures are those of a failover. They return before the next fault.
+ * target, and until the tenants have recovered without them, so the figures are those of a
+ * failover. They return before the next fault.
  */
 public final class PeakFaults {
   private static final int BURST_FACTOR = 20;
@@ -43,7 +44,10 @@ public final class PeakFaults {
   private static final Duration RETURN_DURATION = Duration.ofSeconds(10);
   private static final Duration PIPELINE_RECOVERY_DURATION = Duration.ofSeconds(80);
 
-  /** The target for the age and the lag through a fault. */
+  /** The target for the age through a fault. */
+  private static final Duration TARGET_AGE = Duration.ofSeconds(10);
+
+  /** The greatest age and lag at the end of a period, which release 0.4.0 can meet too. */
   private static final Duration RECOVERED_AGE = Duration.ofSeconds(30);
 
   /**
@@ -51,15 +55,19 @@ public final class PeakFaults {
    *
    * @param hbaseRecoverySeconds by fault: until the RegionServer's regions were open elsewhere
    * @param timedOutPeriods the periods that ended before the tenants had recovered
+   * @param overTargetPeriods the periods whose worst age exceeded the target
    */
-  public record Result(Map<String, Double> hbaseRecoverySeconds, List<String> timedOutPeriods) {
+  public record Result(
+      Map<String, Double> hbaseRecoverySeconds,
+      List<String> timedOutPeriods,
+      List<String> overTargetPeriods) {
     @Override
     public String toString() {
       return "HBase's own recovery           "
           + Maps.transformValues(hbaseRecoverySeconds, Report::formatSeconds)
-          + (timedOutPeriods.isEmpty()
-              ? ""
-              : "\nNot recovered at the timeout   " + timedOutPeriods);
+          + (timedOutPeriods.isEmpty() ? "" : "\nNot recovered at the timeout   " + timedOutPeriods)
+          + "\nWorst age above %d s           %s"
+              .formatted(TARGET_AGE.toSeconds(), overTargetPeriods);
     }
   }
 
@@ -68,6 +76,7 @@ public final class PeakFaults {
   private final Recorder recorder;
   private final FullRunner fulls;
   private final List<String> timedOutPeriods = new ArrayList<>();
+  private final List<String> overTargetPeriods = new ArrayList<>();
   private final Map<String, Double> hbaseRecoverySeconds = new LinkedHashMap<>();
   private final List<List<Sample>> samplesByFault = new ArrayList<>();
 
@@ -85,7 +94,7 @@ public final class PeakFaults {
     }
     for (PeakFault fault : faults) {
       for (Role role : fault.roles) {
-        if (spec.listNodes(fault.site, role).size() < 2) {
+        if (role != Role.ZOOKEEPER && spec.listNodes(fault.site, role).size() < 2) {
           throw new ConfigException(
               "--peak-faults needs at least 2 nodes of role %s at site %s for %s, and no --peer"
                   .formatted(role, fault.site, fault));
@@ -100,13 +109,14 @@ public final class PeakFaults {
         List<String> tenants = traffic.getTenants();
         String tenant = tenants.get(Math.min(BURST_TENANT_INDEX, tenants.size() - 1));
         traffic.setBurst(tenant, BURST_FACTOR);
-        recordFault(fault, createTimer(SHORT_DURATION));
+        recordFault(fault, sample -> true);
         traffic.setBurst(tenant, 1);
       } else {
         injectFault(fault);
       }
     }
-    return new Result(hbaseRecoverySeconds, List.copyOf(timedOutPeriods));
+    return new Result(
+        hbaseRecoverySeconds, List.copyOf(timedOutPeriods), List.copyOf(overTargetPeriods));
   }
 
   /** Lists the samples that were taken during each fault. */
@@ -116,7 +126,32 @@ public final class PeakFaults {
 
   /** Tests whether every tenant has advanced past {@code faultTime} and is within the target. */
   static boolean isRecovered(Sample sample, long faultTime) {
-    return sample.hasReached(Math.max(faultTime, sample.time() - RECOVERED_AGE.toMillis()));
+    return sample.hasReached(computeRecoveredTime(sample, faultTime));
+  }
+
+  /**
+   * Tests whether {@code fault} has lasted its minimum duration, and every tenant has advanced to a
+   * time at which it had lasted longer than the target. Work that was in flight cannot achieve
+   * that.
+   */
+  static boolean isRecoveredDuring(PeakFault fault, Sample sample, long faultTime) {
+    Duration minDuration =
+        fault.length == PeakFault.Length.PIPELINE_RECOVERY
+            ? PIPELINE_RECOVERY_DURATION
+            : SHORT_DURATION;
+    return sample.time() >= faultTime + minDuration.toMillis()
+        && isRecoveredSince(fault, sample, faultTime + TARGET_AGE.toMillis());
+  }
+
+  /** The remote HBase waits for its paused DataNode, so those standbys count after its return. */
+  private static boolean isRecoveredSince(PeakFault fault, Sample sample, long time) {
+    return fault == PeakFault.REMOTE_DATANODE_PAUSED
+        ? sample.time() - sample.getWorstAgeMillis() >= computeRecoveredTime(sample, time)
+        : isRecovered(sample, time);
+  }
+
+  private static long computeRecoveredTime(Sample sample, long faultTime) {
+    return Math.max(faultTime, sample.time() - RECOVERED_AGE.toMillis());
   }
 
   private void injectFault(PeakFault fault) throws IOException, InterruptedException {
@@ -126,11 +161,9 @@ public final class PeakFaults {
       nodes.add(selectNode(fault.site, role));
     }
     Recorder.Condition end =
-        switch (fault.length) {
-          case SHORT -> createTimer(SHORT_DURATION);
-          case PIPELINE_RECOVERY -> createTimer(PIPELINE_RECOVERY_DURATION);
-          case REGION_RECOVERY -> createRegionCondition(fault, nodes.get(0));
-        };
+        fault.length == PeakFault.Length.REGION_RECOVERY
+            ? createRegionCondition(fault, nodes.get(0))
+            : sample -> true;
     for (Node node : nodes) {
       if (fault.kills) {
         cluster.killNode(node.getName());
@@ -153,20 +186,14 @@ public final class PeakFaults {
               return true;
             });
     long returnTime = System.currentTimeMillis();
-    Recorder.Condition timer = createTimer(RETURN_DURATION);
     recordPeriod(
-        "  and back",
+        fault + " ended",
         sample ->
             returned.isDone()
-                && timer.isMet(sample)
+                && sample.time() >= returnTime + RETURN_DURATION.toMillis()
                 && end.isMet(sample)
                 && isRecovered(sample, returnTime));
     IoFutures.getResultInterruptibly(returned);
-  }
-
-  private static Recorder.Condition createTimer(Duration duration) {
-    long endTime = System.currentTimeMillis() + duration.toMillis();
-    return sample -> sample.time() >= endTime;
   }
 
   /** The writers block until the regions are open, so the period includes their restart. */
@@ -195,19 +222,17 @@ public final class PeakFaults {
       double seconds =
           hbaseRecoverySeconds.computeIfAbsent(
               fault.toString(), name -> (sample.time() - faultTime) / 1e3);
-      return hasRecoveryPointsAfter(sample, faultTime + (long) (seconds * 1e3));
+      return sample.hasReached(faultTime + (long) (seconds * 1e3));
     };
-  }
-
-  /** A fault of the remote HDFS stops the standbys, so a fault's period does not wait for them. */
-  private static boolean hasRecoveryPointsAfter(Sample sample, long time) {
-    return sample.progress().stream().allMatch(progress -> progress.recoveryPoint() >= time);
   }
 
   private void recordFault(PeakFault fault, Recorder.Condition end)
       throws IOException, InterruptedException {
     int firstIndex = recorder.getSamples().size();
-    recordPeriod(fault.toString(), end);
+    long faultTime = System.currentTimeMillis();
+    recordPeriod(
+        fault.toString(),
+        sample -> end.isMet(sample) && isRecoveredDuring(fault, sample, faultTime));
     List<Sample> samples = recorder.getSamples();
     samplesByFault.add(samples.subList(firstIndex, samples.size()));
   }
@@ -221,6 +246,10 @@ public final class PeakFaults {
         };
     if (!recorder.recordPeriod(Phase.FAULTS, name, plan.faultTimeout(), condition)) {
       timedOutPeriods.add(name);
+    }
+    if (Iterables.getLast(recorder.getPeriods()).recoveryPointAge().worst()
+        > TARGET_AGE.toSeconds()) {
+      overTargetPeriods.add(name);
     }
   }
 

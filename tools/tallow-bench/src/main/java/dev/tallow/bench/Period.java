@@ -18,7 +18,7 @@ public record Period(
     Distribution standbyLag,
     Cost cost) {
   private static final String HEADER =
-      "Period                     s  WAL MB/s  link %   age: worst   p99 median   lag: worst   p99 median";
+      "Period                             s  WAL MB/s  link %   age: worst   p99 median   lag: worst   p99 median";
 
   /** Times and bytes count from {@code previous}, the last sample before the period. */
   static Period compute(
@@ -42,7 +42,7 @@ public record Period(
   private String formatRow() {
     return String.format(
         Locale.ROOT,
-        "\n%-22s %5.0f %9.1f %7.1f %12.1f %5.1f %6.1f %12.1f %5.1f %6.1f   %s",
+        "\n%-30s %5.0f %9.1f %7.1f %12.1f %5.1f %6.1f %12.1f %5.1f %6.1f   %s",
         name,
         seconds,
         walBytesPerSecond / 1e6,
