@@ -247,8 +247,8 @@ public final class PeakFaults {
     if (!recorder.recordPeriod(Phase.FAULTS, name, plan.faultTimeout(), condition)) {
       timedOutPeriods.add(name);
     }
-    if (Iterables.getLast(recorder.getPeriods()).recoveryPointAge().worst()
-        > TARGET_AGE.toSeconds()) {
+    List<Period> periods = recorder.getPeriods();
+    if (periods.get(periods.size() - 1).recoveryPointAge().worst() > TARGET_AGE.toSeconds()) {
       overTargetPeriods.add(name);
     }
   }
