@@ -94,7 +94,13 @@ public final class LinkSender implements Closeable {
     this.settings = settings;
     this.clock = clock;
     this.queue = new SendQueue(priorities, clock);
-    this.servers = new ServerSet(settings, clock, this::runCallback, new SessionEvents(), counters);
+    this.servers =
+        new ServerSet(
+            settings,
+            clock,
+            address -> ServerConnection.createFactory(address, settings.get(), this::runCallback),
+            new SessionEvents(),
+            counters);
     loop.scheduleWithFixedDelay(this::runTick, 0, TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 

@@ -15,12 +15,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** An agent's session with each of {@code link.servers}. Confined to {@code executor}. */
+/**
+ * An agent's session with each of {@code link.servers}. Confined to the thread of its channels'
+ * callbacks.
+ */
 final class ServerSet {
   private static final Logger LOG = LoggerFactory.getLogger(ServerSet.class);
   private static final long RECONNECT_MILLIS = 500;
@@ -42,7 +45,7 @@ final class ServerSet {
 
   private final Supplier<Settings> settings;
   private final InstantSource clock;
-  private final Executor executor;
+  private final Function<String, FrameChannel.Factory> connector;
   private final ServerSession.Events events;
   private final SendCounters counters;
   private final Map<String, ServerSession> sessions = new LinkedHashMap<>();
@@ -59,13 +62,13 @@ final class ServerSet {
   ServerSet(
       Supplier<Settings> settings,
       InstantSource clock,
-      Executor executor,
+      Function<String, FrameChannel.Factory> connector,
       ServerSession.Events events,
       SendCounters counters) {
     this.counters = counters;
     this.settings = settings;
     this.clock = clock;
-    this.executor = executor;
+    this.connector = connector;
     this.events = events;
   }
 
@@ -137,8 +140,7 @@ final class ServerSet {
 
   private void connect(String address) {
     try {
-      FrameChannel.Factory channels =
-          ServerConnection.createFactory(address, settings.get(), executor);
+      FrameChannel.Factory channels = connector.apply(address);
       String agentName = settings.get().get(SiteSettings.NODE_NAME);
       sessions.put(
           address, new ServerSession(address, agentName, channels, events, counters, clock));
