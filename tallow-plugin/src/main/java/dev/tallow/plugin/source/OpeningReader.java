@@ -66,6 +66,8 @@ final class OpeningReader {
     // A generation that the master has yet to write would order this region's entries before
     // the creation of their table, which a restore would then replay over them.
     if (MasterJournal.isBacklogged(configuration)) {
+      // Reports an exhausted quota as such, because a hook does not wait for that to end.
+      control.getRecords().requireFreeSpace();
       throw new IOException("the master has not written its pending records yet");
     }
     if (MasterJournal.hasMissingRecords(control, new ClusterFlags(configuration))) {

@@ -137,6 +137,16 @@ final class RecordDirectory {
     return createByRename(name, file -> writeContent(file, RecordCodec.encode(encoder)));
   }
 
+  /** Throws the filesystem's exception if it refuses a file of one byte. */
+  void requireFreeSpace() throws IOException {
+    Path temporary = generateTemporaryPath();
+    try (FSDataOutputStream output = fileSystem.create(temporary, false)) {
+      output.write(0);
+    } finally {
+      fileSystem.delete(temporary, false);
+    }
+  }
+
   private interface FileCreator {
     void createFile(Path file) throws IOException;
   }
