@@ -10,10 +10,18 @@ import org.slf4j.LoggerFactory;
 final class SampleEvidence {
   private static final long AUDIT_INTERVAL_MILLIS = 60_000;
 
+  /**
+   * A copy may still be replacing the spool when its records are repaired. For this long, every
+   * sample verifies them, so a second loss falls into the gap of the first.
+   */
+  private static final long RECHECK_MILLIS = 60_000;
+
   private final RecordWriter writer;
   private final Audit audit;
   private final SampleSequence sequence = new SampleSequence();
   private long lastAuditMillis = readMonotonicMillis();
+  private long recheckEndMillis = lastAuditMillis;
+  private long mismatchCount;
 
   /** Finds records that went missing while the counter stayed, as in a partial copy. */
   interface Audit {
@@ -28,13 +36,19 @@ final class SampleEvidence {
   /** Repairs the server's records if the spool is found to lack some. */
   void verifySpool(SampleService.@Nullable Pass pass) throws IOException {
     long nowMillis = readMonotonicMillis();
+    if (mismatchCount < writer.getContinuity().getMismatchCount()) {
+      mismatchCount = writer.getContinuity().getMismatchCount();
+      recheckEndMillis = nowMillis + RECHECK_MILLIS;
+    }
+    boolean rechecks = nowMillis < recheckEndMillis;
     if (sequence.recordSample(
-        pass == null ? OptionalLong.empty() : OptionalLong.of(pass.committedCount()), nowMillis)) {
+            pass == null ? OptionalLong.empty() : OptionalLong.of(pass.committedCount()), nowMillis)
+        || rechecks) {
       incrementCounter();
     } else {
       scheduleIncrement();
     }
-    if (nowMillis - lastAuditMillis >= AUDIT_INTERVAL_MILLIS) {
+    if (rechecks || nowMillis - lastAuditMillis >= AUDIT_INTERVAL_MILLIS) {
       ControlDirectory control = writer.openControl();
       if (!audit.hasAllRecords(control)) {
         writer.getContinuity().repairRecords(control);

@@ -22,6 +22,7 @@ public final class SpoolContinuity {
   private final RecordWriter.Write repair;
   private long value;
   private long copiedValue;
+  private long mismatchCount;
 
   /** {@code repair} writes the process's records again and records a loss. */
   SpoolContinuity(ClusterFlags flags, String process, RecordWriter.Write repair) {
@@ -56,6 +57,11 @@ public final class SpoolContinuity {
     return "%s (detected at %s)".formatted(LOSS_CAUSE, Instant.ofEpochMilli(resetTime));
   }
 
+  /** Returns how often the spool's counter had another value than expected. */
+  long getMismatchCount() {
+    return mismatchCount;
+  }
+
   /** Increments the spool's counter, after a repair if that has another value than expected. */
   void incrementCounter(ControlDirectory control) throws IOException {
     WriteCounter counter = control.getCounter(process);
@@ -63,6 +69,7 @@ public final class SpoolContinuity {
       copy.setValue(0);
       counter.setValue(1);
     } else if (!counter.compareAndSet(value, value + 1)) {
+      mismatchCount++;
       repairRecords(control);
       counter.setValue(value + 1);
     }

@@ -62,6 +62,23 @@ class SpoolContinuityTest {
   }
 
   @Test
+  void recordsThatACopyRemovesAfterTheirRepairAreRepairedByTheNextSample() throws IOException {
+    SampleEvidence evidence = new SampleEvidence(writer, records -> repairCount.get() > 1);
+    takeSample();
+    replaceSpool();
+    takeSample();
+    assertThat(repairCount).hasValue(1);
+
+    writer.callAfterWrites(
+        () -> {
+          evidence.verifySpool(null);
+          return true;
+        });
+
+    assertThat(repairCount).hasValue(2);
+  }
+
+  @Test
   void copyFromBeforeAWriteIsDetectedWithoutTheWriter() throws IOException {
     writer.write(records -> records.publishBudget(1));
     replaceSpool();
