@@ -7,7 +7,10 @@
 
 ## Fix
 
-The pass that raises the times also records a loss for the tenants of each unfinished RegionServer of its shard, from their progress in that shard. Both are one commit.
+The pass that raises the times also records a loss for the tenants of each unfinished server of its shard, from their progress in that shard. Both are one commit.
 
 - **Cost.** The gap after a rollback can begin earlier. Every tenant already got one.
-- **Test.** Only that seed, whose history the next change of capture may alter. Three scripted histories, with one or all servers unreachable across the swap, passed without the fix too, and were not kept. Why they did is not known.
+- **Test.** `RollbackLossTest` fails without the fix. The two servers must be in different shards, and the unreachable one must answer the first pass after the rollback.
+  A tenant that is still stalled gets its gap from the end of its log, which hides the bug, and probably explains three earlier scripts that passed without the fix.
+- **The master too.** The first fix left out the journal, on the assumption that the master always takes part in the lost passes. A silent master without a stored sample does not, and its unread DDL got a later time outside the gap.
+  The test's second case showed that; it was not shown on real processes.

@@ -149,13 +149,13 @@ final class CapturePass {
 
   /**
    * Records a loss wherever a rollback has raised the times of unread entries. A server that the
-   * lost passes did not reach has seen no later base, and reports none. The master always does.
+   * lost passes did not reach has seen no later base, and reports none.
    */
   void addRollbackLosses(List<String> servers) throws IOException {
     Set<String> tenants = new TreeSet<>();
     for (String server : servers) {
       ServerCursor cursor = base.getServer(server);
-      if (!cursor.finished() && !cursor.streams().isEmpty() && !source.isJournal(server)) {
+      if (!cursor.finished() && !cursor.streams().isEmpty()) {
         tenants.addAll(source.listTenantsOn(server));
       }
     }
