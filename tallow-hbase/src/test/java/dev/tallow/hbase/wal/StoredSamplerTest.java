@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A silent RegionServer's files on the local filesystem, with given lengths of their replicas. */
 class StoredSamplerTest {
@@ -165,6 +166,18 @@ class StoredSamplerTest {
       assertThat(read(reader, getPosition(FIRST, 2), end, false).losses())
           .singleElement()
           .matches(loss -> loss.gap().message().contains("were captured"));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "the rows of the tail are not logged again",
+      withExceptions = AssertionError.class)
+  void droppedTailOfADeadServerCostsNoBaseline() throws IOException {
+    storeFile(FIRST, entryEnds.get(1));
+    WalPosition end = new WalPosition(FIRST.toString(), HBaseWalSource.END_OF_FILE);
+    try (StreamReader reader = openReader()) {
+      assertThat(read(reader, getPosition(FIRST, 2), end, false).losses()).isEmpty();
     }
   }
 

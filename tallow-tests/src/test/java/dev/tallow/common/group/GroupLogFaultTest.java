@@ -30,7 +30,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The counterexamples of journal/audit-group-log.md. */
 class GroupLogFaultTest extends GroupLogFixture {
@@ -151,6 +154,45 @@ class GroupLogFaultTest extends GroupLogFixture {
     second.collectLog(first);
 
     assertThat(foldAndDescribe(ACME)).containsExactly("15");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a confirmed range is never stored again",
+      withExceptions = AssertionError.class)
+  void frameThatIsLostBeforeItsFoldIsRepairedFromTheSource() throws IOException {
+    first.commitRound(10);
+    store.delete(listPacks().get(0));
+
+    first.commitFrame(ACME, createFrame(ACME, 10));
+
+    assertThat(foldAndDescribe(ACME)).containsExactly("15");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a writer makes one commit at a time",
+      withExceptions = AssertionError.class)
+  void packWriteThatHangsDoesNotDelayAnotherTenantsFrame() throws Exception {
+    FutureTask<FrameReceipt> commit =
+        new FutureTask<>(() -> first.commitFrame(BETA, createFrame(BETA, 10)));
+    Thread thread = new Thread(commit);
+    AtomicBoolean confirmedDuringTheWrite = new AtomicBoolean();
+    first.pauseBefore(
+        "createUnique",
+        PackStore.DIRECTORY,
+        () -> {
+          thread.start();
+          await()
+              .forever()
+              .until(() -> commit.isDone() || thread.getState() == Thread.State.BLOCKED);
+          confirmedDuringTheWrite.set(commit.isDone());
+        });
+
+    first.commitFrame(ACME, createFrame(ACME, 10));
+    commit.get();
+
+    assertThat(confirmedDuringTheWrite).isTrue();
   }
 
   @Test
