@@ -143,9 +143,9 @@ public final class PeakFaults {
         && isRecoveredSince(fault, sample, faultTime + TARGET_AGE.toMillis());
   }
 
-  /** The remote HBase waits for its paused DataNode, so those standbys count after its return. */
+  /** The remote HBase waits for its DataNode or ZooKeeper, so standbys count after their return. */
   private static boolean isRecoveredSince(PeakFault fault, Sample sample, long time) {
-    return fault == PeakFault.REMOTE_DATANODE_PAUSED
+    return fault == PeakFault.REMOTE_DATANODE_PAUSED || fault == PeakFault.REMOTE_ZOOKEEPER_PAUSED
         ? sample.time() - sample.getWorstAgeMillis() >= computeRecoveredTime(sample, time)
         : isRecovered(sample, time);
   }
@@ -177,7 +177,11 @@ public final class PeakFaults {
             "node-return",
             () -> {
               for (Node node : nodes) {
-                if (fault.kills) {
+                if (node.role() == Role.NAMENODE) {
+                  // A NameNode that resumes after its successor has fenced it exits.
+                  cluster.killNode(node.getName());
+                  cluster.startNode(node.getName());
+                } else if (fault.kills) {
                   cluster.startNode(node.getName());
                 } else {
                   cluster.resumeNode(node.getName());
