@@ -3,6 +3,8 @@ package dev.tallow.hbase.wal;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Comparators;
+import com.google.common.collect.Lists;
 import dev.tallow.plugin.source.PluginRecords;
 import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.source.capture.WalPosition;
@@ -11,13 +13,19 @@ import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A silent RegionServer's files on the local filesystem, with given lengths of their replicas. */
@@ -25,6 +33,7 @@ class StoredSamplerTest {
   private static final WalFileName FIRST = LocalWal.FILE;
   private static final WalFileName SECOND = new WalFileName(FIRST.server(), FIRST.stream(), 4);
   private static final String SERVER = FIRST.server();
+  private static final int BEFORE_SAMPLE = -1;
 
   /** A file without a length is closed. */
   private final Map<WalFileName, Long> openLengths = new HashMap<>();
@@ -33,6 +42,12 @@ class StoredSamplerTest {
   private SourceCluster cluster;
   private LocalWal wal;
   private List<Long> entryEnds;
+
+  private RollStep beforeLengthRead = () -> {};
+
+  private interface RollStep {
+    void run() throws IOException;
+  }
 
   @BeforeEach
   void writeFirstFile() throws IOException {
@@ -66,6 +81,48 @@ class StoredSamplerTest {
 
     storeFile(SECOND, entryEnds.get(0));
     assertThat(takeSample().ends()).containsValue(getPosition(SECOND, 0));
+  }
+
+  /** Lists, for each order, how many reads of a length precede each of a roll's four steps. */
+  static Stream<List<Integer>> listRollSchedules() {
+    return Lists.cartesianProduct(Collections.nCopies(4, List.of(BEFORE_SAMPLE, 0, 1, 2))).stream()
+        .filter(schedule -> Comparators.isInOrder(schedule, Comparator.naturalOrder()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listRollSchedules")
+  void rollDuringASampleOmitsNoAcknowledgedEntry(List<Integer> schedule) throws IOException {
+    List<RollStep> steps =
+        List.of(
+            () -> storeFile(SECOND, entryEnds.get(0) - 1),
+            () -> linkSecondFile(0),
+            () -> storeFile(SECOND, entryEnds.get(0)),
+            () -> openLengths.remove(FIRST));
+    AtomicInteger readCount = new AtomicInteger(BEFORE_SAMPLE);
+    beforeLengthRead =
+        () -> {
+          int count = readCount.getAndIncrement();
+          for (int index = 0; index < steps.size(); index++) {
+            if (schedule.get(index) == count) {
+              steps.get(index).run();
+            }
+          }
+        };
+    beforeLengthRead.run();
+
+    WalPosition end;
+    try {
+      end = takeSample().ends().get(FIRST.stream());
+    } catch (IOException e) {
+      assertThat(schedule.get(1)).as("only a link after the listing causes %s", e).isNotNegative();
+      end = takeSample().ends().get(FIRST.stream());
+    }
+
+    if (schedule.get(2) == BEFORE_SAMPLE) {
+      assertThat(end).isEqualTo(getPosition(SECOND, 0));
+    } else {
+      assertThat(end).isIn(getPosition(FIRST, 2), getPosition(SECOND, 0));
+    }
   }
 
   @Test
@@ -196,10 +253,12 @@ class StoredSamplerTest {
     return new StoredSampler(
             cluster,
             new ServerRegistry(cluster),
-            file ->
-                openLengths.containsKey(file)
-                    ? OptionalLong.of(openLengths.get(file))
-                    : OptionalLong.empty())
+            file -> {
+              beforeLengthRead.run();
+              return openLengths.containsKey(file)
+                  ? OptionalLong.of(openLengths.get(file))
+                  : OptionalLong.empty();
+            })
         .sampleRegionServer(SERVER, new RegionEpochs(cluster.control().getServer(SERVER)));
   }
 
