@@ -2,6 +2,7 @@ package dev.tallow.tests.oracle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.common.config.SiteSettings;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Role;
@@ -29,6 +30,10 @@ class SilentHostIT {
   static final ClusterFixture FIXTURE =
       new ClusterFixture(
           new ClusterSpec()
+              .withAgents(2)
+              .withServers(2)
+              .withSetting(
+                  SiteSettings.SESSION_TIMEOUT.key(), SiteSettings.SESSION_TIMEOUT.defaultValue())
               .withNodes(Site.SOURCE, Role.DATANODE, 2)
               .withSiteProperty(Site.SOURCE, "zookeeper.session.timeout", "120000"));
 
@@ -44,7 +49,10 @@ class SilentHostIT {
       for (List<String> nodes :
           List.of(
               List.of(REGION_SERVER),
-              List.of(REGION_SERVER, "source-datanode-1", "source-master-1"))) {
+              List.of(REGION_SERVER, "source-datanode-1", "source-master-1"),
+              // One of these has the tenant's owners, which resume after the others took over.
+              List.of("source-agent-1", "remote-server-1"),
+              List.of("source-agent-2", "remote-server-2"))) {
         NameNodeFailoverIT.waitUntilNewWritesAreCurrent(cli, history);
         for (String node : nodes) {
           cluster.pauseNode(node);
