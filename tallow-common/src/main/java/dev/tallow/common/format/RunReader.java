@@ -11,16 +11,24 @@ import dev.tallow.common.store.RunFormat;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Holds a run's index and fetches blocks on demand. Thread-safe; its cursors are not. */
 final class RunReader implements RunFormat.Reader {
+  /**
+   * A cursor decodes this much at once. A merge of hundreds of runs would otherwise miss the CPU's
+   * caches for each stream of each cell.
+   */
+  private static final int DECODED_BYTES = 8 << 10;
+
   private final String name;
   private final Source source;
   private final Executor prefetcher;
@@ -139,6 +147,7 @@ final class RunReader implements RunFormat.Reader {
 
     private @Nullable Future<byte[]> nextBlock;
     private @Nullable BlockDecoder decoder;
+    private final Queue<Cell> decodedCells = new ArrayDeque<>();
 
     /** The part of {@code range} that restricts the current block; mostly none does. */
     private KeyRange blockRange = KeyRange.ALL;
@@ -153,7 +162,7 @@ final class RunReader implements RunFormat.Reader {
     @Override
     public @Nullable Cell next() throws IOException {
       while (true) {
-        Cell cell = decoder == null ? null : decoder.readCell(blockRange.start());
+        Cell cell = decodedCells.isEmpty() ? decodeCells() : decodedCells.remove();
         if (cell != null && blockRange.endsAfter(cell.row())) {
           return cell;
         }
@@ -168,6 +177,19 @@ final class RunReader implements RunFormat.Reader {
                 ? KeyRange.ALL
                 : range;
       }
+    }
+
+    /** Returns the block's next cell, if it has one, and queues some of those that follow. */
+    private @Nullable Cell decodeCells() throws CorruptObjectException {
+      for (long rawBytes = 0; decoder != null && rawBytes < DECODED_BYTES; ) {
+        Cell cell = decoder.readCell(blockRange.start());
+        if (cell == null) {
+          break;
+        }
+        decodedCells.add(cell);
+        rawBytes += cell.rawSize();
+      }
+      return decodedCells.poll();
     }
 
     private BlockDecoder openBlock(int index) throws IOException {
@@ -202,6 +224,7 @@ final class RunReader implements RunFormat.Reader {
     @Override
     public void close() {
       decoder = null;
+      decodedCells.clear();
       currentBlock = null;
       nextBlock = null;
       nextBlockIndex = blocks.size();

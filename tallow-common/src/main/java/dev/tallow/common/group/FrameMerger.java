@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges one tenant's frames into segments, whose parts go to {@code sink}. */
 record FrameMerger(
     RunFormat format, SegmentMerger.PartSink sink, @Nullable Long idleClockErrorMillis) {
-  /** Above the raw size of most folds, so that a fold stores one part. */
+  /** Above the raw size of most merges, so that a segment has one part. */
   private static final long MAX_PART_BYTES = 128 << 20;
 
   /** Returns contiguous segments for {@code (from, to]}, whose only changes are {@code frames}. */
@@ -25,17 +25,19 @@ record FrameMerger(
           : List.of();
     }
     FrameParts parts = new FrameParts(frames);
+    List<Segment> prefix;
     Segment merged;
     try {
-      merged =
-          createMerger(parts)
-              .merge(parts.listSegments(), RunFormat.Effort.REPOSITORY, MAX_PART_BYTES, sink);
+      // Frames that compress well can exceed a merge's memory, and a merge on disk would encode
+      // their cells twice. They become several segments instead.
+      prefix = createMerger(parts).selectPrefix(parts.listSegments());
+      merged = createMerger(parts).merge(prefix, RunFormat.Effort.REPOSITORY, MAX_PART_BYTES, sink);
     } catch (CorruptObjectException e) {
       return mergeAroundCorruptFrame(from, to, frames, e);
     }
     List<Segment> segments = new ArrayList<>(mergeFrames(from, merged.from(), List.of()));
     segments.add(merged);
-    segments.addAll(mergeFrames(merged.to(), to, List.of()));
+    segments.addAll(mergeFrames(merged.to(), to, frames.subList(prefix.size(), frames.size())));
     return segments;
   }
 

@@ -1,5 +1,7 @@
 package dev.tallow.common.model;
 
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Longs;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -56,14 +58,29 @@ public final class CellCursors {
     final CellCursor cursor;
     Cell cell;
 
+    /** The row's first bytes, which decide most comparisons without a read of either cell. */
+    long rowPrefix;
+
     Head(CellCursor cursor, Cell cell) {
       this.cursor = cursor;
       this.cell = cell;
+      this.rowPrefix = computePrefix(cell.row());
+    }
+
+    void setCell(Cell next) {
+      cell = next;
+      rowPrefix = computePrefix(next.row());
+    }
+
+    private static long computePrefix(byte[] row) {
+      return Longs.fromByteArray(Bytes.ensureCapacity(row, Long.BYTES, 0));
     }
 
     @Override
     public int compareTo(Head other) {
-      return Cell.ORDER.compare(cell, other.cell);
+      return rowPrefix != other.rowPrefix
+          ? Long.compareUnsigned(rowPrefix, other.rowPrefix)
+          : Cell.ORDER.compare(cell, other.cell);
     }
   }
 
@@ -110,7 +127,7 @@ public final class CellCursors {
         if (rowOrder == 0 && Cell.ORDER.compare(cell, otherHead.cell) <= 0) {
           return cell;
         }
-        head.cell = cell;
+        head.setCell(cell);
         waiting.add(head);
       }
       leadingRow = null;

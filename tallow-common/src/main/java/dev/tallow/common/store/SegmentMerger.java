@@ -58,6 +58,9 @@ public final class SegmentMerger {
    * segments. A merge decodes one block of each run.
    */
   public List<Segment> selectPrefix(List<Segment> segments) throws IOException {
+    if (segments.stream().mapToLong(Segment::getRawBytes).sum() <= maxOpenBytes) {
+      return segments;
+    }
     Map<String, Long> openBytesByTable = new HashMap<>();
     for (int index = 0; index < segments.size(); index++) {
       for (Map.Entry<String, List<LogPart>> table :
