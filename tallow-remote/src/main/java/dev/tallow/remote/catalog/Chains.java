@@ -236,10 +236,7 @@ public final class Chains {
   /** As {@link #findReach}, but the log may invalidate tables. */
   public static long findContiguousEnd(CatalogState state, long from) {
     long end = from;
-    for (Segment segment : state.log()) {
-      if (segment.to() <= from) {
-        continue;
-      }
+    for (Segment segment : state.listLogEntries(from, Long.MAX_VALUE)) {
       if (segment.from() > end || segment.gap() != null) {
         break;
       }

@@ -50,6 +50,16 @@ public interface LogState {
 
   /** Returns the entries of {@link #log} that overlap {@code (from, to]}. */
   default List<Segment> listLogEntries(long from, long to) {
-    return log().stream().filter(segment -> segment.to() > from && segment.from() < to).toList();
+    // Each step of the standby asks for the newest entries, of up to ten thousand.
+    List<Segment> log = log();
+    int start = log.size();
+    while (start > 0 && log.get(start - 1).to() > from) {
+      start--;
+    }
+    int end = start;
+    while (end < log.size() && log.get(end).from() < to) {
+      end++;
+    }
+    return List.copyOf(log.subList(start, end));
   }
 }

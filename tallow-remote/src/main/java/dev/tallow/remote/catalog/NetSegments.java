@@ -16,9 +16,7 @@ public final class NetSegments {
 
   /** Lists the net segments that overlap {@code (from, to]}. */
   public static List<Segment> listNet(CatalogState state, long from, long to) {
-    return state.log().stream()
-        .filter(segment -> segment.isNet() && segment.to() > from && segment.from() < to)
-        .toList();
+    return state.listLogEntries(from, to).stream().filter(Segment::isNet).toList();
   }
 
   /** Lists the ranges of cuts that await backfill, oldest first. */
