@@ -20,6 +20,15 @@ final class CommitPacer {
   /** How long a step waits for others if its tenant has committed frames that it lacks. */
   static final long MAX_LATE_STEP_DELAY_MILLIS = 250;
 
+  /** How long a step waits if it trails the newest committed frame by {@link #TRAILING_MILLIS}. */
+  static final long MAX_TRAILING_STEP_DELAY_MILLIS = 25;
+
+  /** More than one capture pass. Such a step's tenant has the worst lag of this server. */
+  static final long TRAILING_MILLIS = 1_000;
+
+  /** Bounds the commits that trailing steps add, because an overloaded server has many of them. */
+  static final long TRAILING_COMMIT_INTERVAL_MILLIS = 400;
+
   /** A tenant counts as sending for this long after its last frame. */
   static final long SENDER_TIMEOUT_MILLIS = 2_000;
 
@@ -31,6 +40,8 @@ final class CommitPacer {
 
   private final Map<TenantId, Arrival> waitingTenants = new HashMap<>();
   private long deadline = Long.MAX_VALUE;
+  private long newestCommittedEnd;
+  private long lastTrailingTime;
 
   /**
    * {@code frameEnd} is a commit time of the source, and {@code time} is by this process's clock.
@@ -51,8 +62,13 @@ final class CommitPacer {
     Arrival committed = sendingTenants.get(tenant);
     boolean isLate = committed != null && committed.frameEnd() > stepEnd;
     long previous = deadline;
-    deadline =
-        Math.min(deadline, now + (isLate ? MAX_LATE_STEP_DELAY_MILLIS : MAX_STEP_DELAY_MILLIS));
+    long delayMillis = isLate ? MAX_LATE_STEP_DELAY_MILLIS : MAX_STEP_DELAY_MILLIS;
+    if (newestCommittedEnd - stepEnd >= TRAILING_MILLIS
+        && Math.abs(now - lastTrailingTime) >= TRAILING_COMMIT_INTERVAL_MILLIS) {
+      lastTrailingTime = now;
+      delayMillis = MAX_TRAILING_STEP_DELAY_MILLIS;
+    }
+    deadline = Math.min(deadline, now + delayMillis);
     return deadline < previous;
   }
 
@@ -87,6 +103,8 @@ final class CommitPacer {
     sendingTenants.values().removeIf(last -> Math.abs(now - last.time()) > SENDER_TIMEOUT_MILLIS);
     sendingTenants.putAll(waitingTenants);
     waitingTenants.clear();
+    newestCommittedEnd =
+        sendingTenants.values().stream().mapToLong(Arrival::frameEnd).max().orElse(0);
     deadline = Long.MAX_VALUE;
     return true;
   }

@@ -64,6 +64,21 @@ class CommitPacerTest {
   }
 
   @Test
+  void stepThatTrailsOtherTenantsGetsOneEarlyCommitPerInterval() {
+    pacer.recordFrame(ACME, 2_500, 2_500);
+    pacer.recordFrame(BETA, 2_500, 2_500);
+    assertThat(pacer.claimCommit(2_500)).isTrue();
+
+    pacer.recordStep(ACME, 1_000, 2_600);
+    assertThat(pacer.computeDelayMillis(2_600))
+        .isEqualTo(CommitPacer.MAX_TRAILING_STEP_DELAY_MILLIS);
+    assertThat(pacer.claimCommit(2_650)).isTrue();
+
+    pacer.recordStep(BETA, 1_000, 2_700);
+    assertThat(pacer.computeDelayMillis(2_700)).isEqualTo(CommitPacer.MAX_LATE_STEP_DELAY_MILLIS);
+  }
+
+  @Test
   void clockThatGoesBackDelaysNoCommit() {
     pacer.recordFrame(ACME, 60_000, 60_000);
 
