@@ -90,10 +90,22 @@ public final class CellBlockService {
    * for puts, a request starts flushes when the MemStores are nearly full, and waits when they are.
    */
   static Service createService(Supplier<RegionServerServices> server) {
+    EarlyFlusher flusher = new EarlyFlusher();
     CellBlockService service =
         new CellBlockService(
-            name -> (HRegion) server.get().getRegion(name),
-            () -> ((MemStoreFlusher) server.get().getFlushRequester()).reclaimMemStoreMemory());
+            name -> {
+              HRegion region = (HRegion) server.get().getRegion(name);
+              if (region != null) {
+                flusher.addRegion(region);
+              }
+              return region;
+            },
+            () -> {
+              RegionServerServices services = server.get();
+              flusher.requestFlushes(
+                  services.getRegionServerAccounting().getFlushPressure(), services.getRegions());
+              ((MemStoreFlusher) services.getFlushRequester()).reclaimMemStoreMemory();
+            });
     return RPC.createService(service::handleRequest);
   }
 
