@@ -1,6 +1,5 @@
 package dev.tallow.plugin;
 
-import com.google.protobuf.ByteString;
 import com.google.protobuf.DescriptorProtos.FileDescriptorProto;
 import com.google.protobuf.DescriptorProtos.MethodDescriptorProto;
 import com.google.protobuf.DescriptorProtos.ServiceDescriptorProto;
@@ -18,6 +17,7 @@ import org.apache.hadoop.hbase.ipc.CoprocessorRpcChannel;
 import org.apache.hadoop.hbase.ipc.CoprocessorRpcUtils;
 import org.apache.hadoop.hbase.protobuf.generated.HBaseProtos;
 import org.apache.hadoop.hbase.protobuf.generated.HBaseProtos.NameBytesPair;
+import org.apache.hadoop.hbase.util.ByteStringer;
 
 /**
  * A coprocessor service with one method from bytes to bytes. It uses HBase's own port and
@@ -60,7 +60,7 @@ public final class BinaryRpc {
     }
   }
 
-  /** Calls the server behind {@code channel}, without retries. */
+  /** Calls the server behind {@code channel}, without retries. It does not copy {@code request}. */
   public byte[] sendRequest(CoprocessorRpcChannel channel, byte[] request) throws IOException {
     try {
       return unwrapBytes(
@@ -106,7 +106,7 @@ public final class BinaryRpc {
   }
 
   private static Message wrapBytes(byte[] content) {
-    return ENVELOPE.toBuilder().setValue(ByteString.copyFrom(content)).build();
+    return ENVELOPE.toBuilder().setValue(ByteStringer.wrap(content)).build();
   }
 
   private static byte[] unwrapBytes(Message envelope) {

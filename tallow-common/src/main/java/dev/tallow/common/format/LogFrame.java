@@ -1,6 +1,7 @@
 package dev.tallow.common.format;
 
 import com.google.common.base.Preconditions;
+import com.google.common.base.Suppliers;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Operation;
@@ -12,6 +13,7 @@ import dev.tallow.common.store.NewerFormatException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +48,7 @@ public final class LogFrame {
   private final List<TimedOperation> operations;
   private final List<Part> parts;
   private final byte[] content;
+  private final Supplier<Segment> segment = Suppliers.memoize(this::buildSegment);
 
   /** The document of a frame's operations. */
   record Operations(List<TimedOperation> operations) {}
@@ -209,13 +212,18 @@ public final class LogFrame {
 
   /** Returns the frame as a segment. Its parts' names are unique within the tenant's log. */
   public Segment toSegment() {
+    return segment.get();
+  }
+
+  private Segment buildSegment() {
     List<ObjectRef> references = new ArrayList<>();
     for (Part part : parts) {
       long checksum = Checksums.compute(content, part.offset(), part.length());
       String name = "frames/" + to + "." + references.size();
       references.add(new ObjectRef(name, part.length(), checksum, part.rawBytes()));
     }
-    return new Segment(from, to, references, operations, null).withClockError(clockErrorMillis);
+    return new Segment(from, to, List.copyOf(references), operations, null)
+        .withClockError(clockErrorMillis);
   }
 
   /** Whether the frame has an {@link Operation.StartMaster} at or before {@code time}. */
@@ -248,8 +256,15 @@ public final class LogFrame {
 
   /** Returns a copy of the part with that {@code index} in {@link #toSegment}. */
   public byte[] copyPart(int index) {
+    return copyPartRange(index, 0, Integer.MAX_VALUE);
+  }
+
+  /** As {@link #copyPart}, for at most {@code maxLength} bytes from {@code offset} on. */
+  public byte[] copyPartRange(int index, long offset, int maxLength) {
     Part part = parts.get(index);
-    return Arrays.copyOfRange(content, part.offset(), part.offset() + part.length());
+    int end = (int) Math.min(part.length(), offset + maxLength);
+    return Arrays.copyOfRange(
+        content, part.offset() + (int) Math.min(offset, end), part.offset() + end);
   }
 
   @Override

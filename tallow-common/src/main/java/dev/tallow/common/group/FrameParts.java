@@ -15,14 +15,16 @@ public final class FrameParts implements ObjectStore {
   public static final String DIRECTORY = "";
 
   private final List<Segment> segments = new ArrayList<>();
-  private final Map<String, byte[]> parts = new HashMap<>();
+  private final Map<String, Part> parts = new HashMap<>();
+
+  private record Part(LogFrame frame, int index) {}
 
   public FrameParts(List<LogFrame> frames) {
     for (LogFrame frame : frames) {
       Segment segment = frame.toSegment();
       segments.add(segment);
       for (int index = 0; index < segment.parts().size(); index++) {
-        parts.put(segment.parts().get(index).name(), frame.copyPart(index));
+        parts.put(segment.parts().get(index).name(), new Part(frame, index));
       }
     }
   }
@@ -33,11 +35,16 @@ public final class FrameParts implements ObjectStore {
 
   @Override
   public byte[] read(String name) throws FileNotFoundException {
-    byte[] content = parts.get(name);
-    if (content == null) {
+    return readUpTo(name, 0, Integer.MAX_VALUE);
+  }
+
+  @Override
+  public byte[] readUpTo(String name, long offset, int maxLength) throws FileNotFoundException {
+    Part part = parts.get(name);
+    if (part == null) {
       throw new FileNotFoundException("no frame has the part " + name);
     }
-    return content;
+    return part.frame().copyPartRange(part.index(), offset, maxLength);
   }
 
   @Override

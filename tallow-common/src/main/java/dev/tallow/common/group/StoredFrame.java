@@ -1,6 +1,7 @@
 package dev.tallow.common.group;
 
 import com.google.common.hash.HashCode;
+import com.google.common.primitives.Bytes;
 import dev.tallow.common.format.ByteInput;
 import dev.tallow.common.format.ByteOutput;
 import dev.tallow.common.format.LogFrame;
@@ -19,11 +20,12 @@ record StoredFrame(TailPosition start, LogFrame frame) {
   }
 
   byte[] encrypt(FrameEncryption cipher, long tailId) throws IOException {
-    ByteOutput output = new ByteOutput(MAX_HEADER_BYTES + frame.getContent().length);
-    output.writeUnsigned(start.byteCount());
-    output.writeBytes(HashCode.fromString(start.digest()).asBytes());
-    output.writeBytes(frame.getContent());
-    return cipher.encrypt(formatName(tailId, start.frameCount() + 1), output.toArray());
+    ByteOutput header = new ByteOutput(MAX_HEADER_BYTES);
+    header.writeUnsigned(start.byteCount());
+    header.writeBytes(HashCode.fromString(start.digest()).asBytes());
+    return cipher.encrypt(
+        formatName(tailId, start.frameCount() + 1),
+        Bytes.concat(header.toArray(), frame.getContent()));
   }
 
   static StoredFrame decrypt(FrameEncryption cipher, long tailId, long number, byte[] stored)

@@ -35,9 +35,17 @@ final class DiscardEncoder implements CellCursor {
 
   /** {@code cells} may be in any order if it has a discard. */
   static List<Cell> encodeCells(List<Cell> cells) throws IOException {
-    if (cells.stream().noneMatch(cell -> cell.type().isDiscard())) {
-      return cells.stream().map(DiscardEncoder::storePosition).toList();
+    List<Cell> encoded = new ArrayList<>(cells.size());
+    for (Cell cell : cells) {
+      if (cell.type().isDiscard()) {
+        return sortAndEncodeCells(cells);
+      }
+      encoded.add(storePosition(cell));
     }
+    return encoded;
+  }
+
+  private static List<Cell> sortAndEncodeCells(List<Cell> cells) throws IOException {
     List<Cell> encoded = new ArrayList<>(cells.size());
     try (CellCursor cursor =
         new DiscardEncoder(

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -36,6 +37,7 @@ public final class Repository implements Catalog {
   private final Map<TenantId, TenantRepository> openTenants = new ConcurrentHashMap<>();
 
   private final Set<TenantId> releasedTenants = ConcurrentHashMap.newKeySet();
+  private final List<Consumer<TenantId>> frameListeners = new CopyOnWriteArrayList<>();
 
   public Repository(Storage storage, InstantSource clock) {
     this(storage, clock, new HoldRecords(HoldRecords.Markers.NONE));
@@ -86,11 +88,10 @@ public final class Repository implements Catalog {
    * @param isOwned whether the tenant's jobs run in this process, so that no other needs to know
    */
   public void announceFrames(TenantId tenant, boolean isOwned) {
-    String topic = RepositoryLayout.getTenantDirectory(tenant) + "/catalog";
     if (isOwned) {
-      storage.notifications().wakeListeners(topic);
+      frameListeners.forEach(listener -> listener.accept(tenant));
     } else {
-      storage.notifications().publish(topic);
+      storage.notifications().publish(RepositoryLayout.getTenantDirectory(tenant) + "/catalog");
     }
   }
 
@@ -256,6 +257,12 @@ public final class Repository implements Catalog {
 
   @Override
   public void subscribe(Consumer<TenantId> listener) {
+    frameListeners.add(listener);
+    subscribeToCommits(listener);
+  }
+
+  /** As {@link #subscribe}, without most of the frames, which each tenant has once a pass. */
+  public void subscribeToCommits(Consumer<TenantId> listener) {
     storage
         .notifications()
         .subscribe(

@@ -11,6 +11,7 @@ import dev.tallow.common.resolve.LayeredHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,17 +33,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowChange {
   private final byte[] row;
-  private final List<Cell> unordered = new ArrayList<>();
-  private final List<Cell> unlisted = new ArrayList<>();
-  private final List<Cell> ordered = new ArrayList<>();
-  private final Set<byte[]> orderedFamilies = new TreeSet<>(Arrays::compareUnsigned);
-  private final Map<Cell, Cell> resets = new TreeMap<>(TombstoneIndex.BY_COLUMN);
+  private List<Cell> unordered;
+  private List<Cell> unlisted = List.of();
+  private List<Cell> ordered = List.of();
+  private Set<byte[]> orderedFamilies = Collections.emptySet();
+  private Map<Cell, Cell> resets = Collections.emptyMap();
 
   /** Without the discards, and without the puts that they remove. */
-  private final List<Cell> cells;
+  private List<Cell> cells;
 
   /** In key order, without those that another one includes. */
-  private final List<Cell> discards = new ArrayList<>();
+  private List<Cell> discards = List.of();
 
   private boolean hasTombstones;
   private long rawBytes;
@@ -52,13 +53,36 @@ final class RowChange {
   /** {@code logged} is not empty, is in {@link Cell#ORDER}, and has only families of the schema. */
   RowChange(List<Cell> logged, TableSchema schema) {
     this.row = logged.get(0).row();
+    this.cells = logged;
+    this.unordered = logged;
+    boolean hasOnlyDistinctPuts = true;
+    Cell previous = null;
     for (Cell cell : logged) {
       rawBytes += cell.rawSize();
+      hasOnlyDistinctPuts &=
+          cell.type() == CellType.PUT
+              && (previous == null || Cell.compareKeys(previous, cell) != 0);
+      previous = cell;
+    }
+    // Most rows have only puts, which are all unordered, and need none of the other collections.
+    if (!hasOnlyDistinctPuts) {
+      classifyCells(logged, schema);
+    }
+  }
+
+  private void classifyCells(List<Cell> logged, TableSchema schema) {
+    unordered = new ArrayList<>();
+    unlisted = new ArrayList<>();
+    ordered = new ArrayList<>();
+    orderedFamilies = new TreeSet<>(Arrays::compareUnsigned);
+    resets = new TreeMap<>(TombstoneIndex.BY_COLUMN);
+    discards = new ArrayList<>();
+    for (Cell cell : logged) {
       if (cell.type().isDiscard()) {
         addDiscard(cell);
       }
     }
-    this.cells = discards.isEmpty() ? logged : omitDiscards(logged);
+    cells = discards.isEmpty() ? logged : omitDiscards(logged);
     for (Cell cell : cells) {
       hasTombstones |= TombstoneIndex.isTombstone(cell);
       if (cell.type() != CellType.PUT && hasNewVersionBehavior(schema, cell)) {

@@ -37,16 +37,34 @@ public final class ChainService {
     ChainScheduler scheduler = new ChainScheduler(repository, context.settings());
     Collector collector = new Collector(repository, context.settings(), context.clock());
     TaskRunner tasks = context.tasks();
-    context.repeatForOwnedTenants(
-        "schedule", () -> SCHEDULE_INTERVAL, THREAD_COUNT, scheduler::runOnce);
+    KeyedJob<TenantId> schedule =
+        tasks.repeatForEach(
+            "schedule",
+            () -> SCHEDULE_INTERVAL,
+            THREAD_COUNT,
+            context::listOwnedTenants,
+            scheduler::runOnce);
     NetSegmentProver prover =
         new NetSegmentProver(
             context.storage(),
             repository,
             context.clock(),
             tasks.newExecutor("net-proof-range", NetSegmentProver.MAX_PENDING_COUNT));
-    context.repeatForOwnedTenants(
-        "net-proof", () -> SCHEDULE_INTERVAL, PROOF_THREAD_COUNT, prover::runOnce);
+    KeyedJob<TenantId> proofs =
+        tasks.repeatForEach(
+            "net-proof",
+            () -> SCHEDULE_INTERVAL,
+            PROOF_THREAD_COUNT,
+            context::listOwnedTenants,
+            prover::runOnce);
+    // Frames make nothing due that cannot wait for the next poll.
+    repository.subscribeToCommits(
+        tenant -> {
+          if (context.ownership().owns(tenant.name())) {
+            schedule.wake(tenant);
+            proofs.wake(tenant);
+          }
+        });
     tasks.repeatForEach(
         "collection", interval, THREAD_COUNT, context::listOwnedTenants, collector::runOnce);
     Scrubber scrubber = new Scrubber(repository, context.settings(), context.clock());
