@@ -28,6 +28,7 @@ final class Campaign {
   private final EventAudit events;
   private final CopyAudit copies;
   private final StatusAudit statuses;
+  private final RoleFaults roles;
 
   Campaign(Rig rig, FaultsCommand options) {
     this.rig = rig;
@@ -38,6 +39,7 @@ final class Campaign {
     events = new EventAudit(log);
     statuses = new StatusAudit(rig.cli(), log, rig.clockUncertainty());
     copies = new CopyAudit(rig, events, random.split());
+    roles = new RoleFaults(rig, options.getKinds());
   }
 
   /** Throws if the tenants do not recover; everything else that is wrong becomes a finding. */
@@ -46,8 +48,10 @@ final class Campaign {
       if (options.ownsCluster()) {
         supervisor.start("supervisor", Duration.ofSeconds(1), rig.processes()::restartExitedNodes);
       }
+      roles.startTenant(supervisor, new SplittableRandom(options.seed));
       waitForRecovery();
       runAuditedFaults();
+      roles.checkFinalState();
       checkFinalState();
     }
     recordSourceChanges();
@@ -137,6 +141,7 @@ final class Campaign {
     long roundMillis = options.getRoundDuration().toMillis();
     try (Loops injectors = new Loops(log)) {
       new FaultInjector(rig, random.split(), kinds, injectors, copies).start();
+      roles.startFaults(injectors, new SplittableRandom(options.seed + round));
       Thread.sleep(roundMillis * 3 / 4);
       if (hasSwap) {
         swaps.prepareSwap(swap);
@@ -150,6 +155,7 @@ final class Campaign {
       events.collectEvents(rig.cli());
       copies.runExclusively(() -> swaps.runSwap(swap));
       waitForRecovery();
+      roles.recoverTenant();
     }
     log.increment("rounds");
     log.print(

@@ -31,6 +31,9 @@ enum FaultKind {
   SPOOL_BIT_FLIP,
   REPOSITORY_BIT_FLIP,
   CATALOG_BIT_FLIP,
+  SWITCHOVER,
+  /** Without a drain, and followed by a rejoin. */
+  PROMOTION,
   REPOSITORY_ROLLBACK,
   REPOSITORY_EMPTIED,
   SPOOL_ROLLBACK,

@@ -10,6 +10,7 @@ import dev.tallow.devcluster.TemporaryCluster;
 import dev.tallow.devcluster.TemporaryClusterOptions;
 import dev.tallow.devcluster.TrafficOptions;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -44,6 +45,18 @@ public final class SwitchoverBenchCommand implements Callable<Integer> {
   int roundTripCount = 3;
 
   @Option(
+      names = "--small-tenants",
+      paramLabel = "N",
+      description = "More tenants for the promotion, with one row each (default ${DEFAULT-VALUE}).")
+  int smallTenantCount;
+
+  @Option(
+      names = "--promotion-delay",
+      paramLabel = "T",
+      description = "Time from the source's loss to the promotion (default ${DEFAULT-VALUE}).")
+  String promotionDelay = "10s";
+
+  @Option(
       names = "--faults",
       description = "Kill or pause a server, agent, master or RegionServer in each switchover.")
   boolean injectsFaults;
@@ -54,26 +67,32 @@ public final class SwitchoverBenchCommand implements Callable<Integer> {
   private record Result(
       long seed,
       List<Long> writeStopMillis,
+      List<Long> totalMillis,
       long promotionMillis,
       Map<String, Long> counters,
       List<String> findings) {}
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (regionCount < 2 || roundTripCount < 1) {
-      throw new ConfigException("--regions must be at least 2, and --round-trips at least 1");
+    if (regionCount < 2 || roundTripCount < 0 || smallTenantCount < 0) {
+      throw new ConfigException(
+          "--regions must be at least 2, and --round-trips and --small-tenants at least 0");
     }
     long tableBytes = TrafficOptions.parseOption("--table-size", tableSize, Units::parseSize, 0L);
+    Duration delay =
+        TrafficOptions.parseOption(
+            "--promotion-delay", promotionDelay, Units::parseDuration, Duration.ZERO);
     clusterOptions.requireFreeSpace(
         tableBytes * TABLE_COPY_COUNT, "pass a smaller --table-size or another --dir");
     try (TemporaryCluster sites = clusterOptions.startCluster(buildSpec())) {
-      Result result = sites.keepLogsOnFailure(() -> runCampaign(sites, tableBytes));
+      Result result = sites.keepLogsOnFailure(() -> runCampaign(sites, tableBytes, delay));
       common.print(
           result,
-          "Seed %d. Writes stopped for %s ms, and the promotion took %d ms. %s%nFindings: %s"
+          "Seed %d. All writes stopped for %s ms, some for %s ms, and the promotion took %d ms. %s%nFindings: %s"
               .formatted(
                   seed,
                   result.writeStopMillis(),
+                  result.totalMillis(),
                   result.promotionMillis(),
                   result.counters(),
                   result.findings()));
@@ -85,17 +104,24 @@ public final class SwitchoverBenchCommand implements Callable<Integer> {
     }
   }
 
-  private Result runCampaign(TemporaryCluster sites, long tableBytes)
+  private Result runCampaign(TemporaryCluster sites, long tableBytes, Duration delay)
       throws IOException, InterruptedException {
     CampaignLog log = new CampaignLog();
     SplittableRandom random = new SplittableRandom(seed);
-    TwoSiteClients clients = new TwoSiteClients(sites);
+    TwoSiteClients clients = new TwoSiteClients(sites::getConnection);
     log.print("loading the table; seed " + seed);
     clients.createTable(regionCount, tableBytes, random);
+    List<String> smallTenants = clients.createSmallTenants(smallTenantCount);
     SwitchoverCampaign campaign = new SwitchoverCampaign(sites.getCluster(), clients, log, random);
-    List<Long> stopMillis = campaign.runRoundTrips(roundTripCount, injectsFaults);
+    List<TwoSiteClients.Observation> observations =
+        campaign.runRoundTrips(roundTripCount, injectsFaults);
     return new Result(
-        seed, stopMillis, campaign.promoteWithoutSource(), log.getCounters(), log.listFindings());
+        seed,
+        observations.stream().map(TwoSiteClients.Observation::stopMillis).toList(),
+        observations.stream().map(TwoSiteClients.Observation::totalMillis).toList(),
+        campaign.promoteWithoutSource(smallTenants, delay),
+        log.getCounters(),
+        log.listFindings());
   }
 
   private static ClusterSpec buildSpec() {
