@@ -165,6 +165,10 @@ final class MobFileCleaner {
       }
       return List.of();
     } catch (FileNotFoundException e) {
+      if (file.getFileSystem(configuration).exists(file)) {
+        // The target of this link or reference has moved.
+        throw e;
+      }
       // A compaction has replaced it, so the next listing has its successor.
       return List.of();
     }

@@ -25,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One MOB file, and the store file that refers to it, a day after their flush. */
 class MobFileCleanerTest {
@@ -92,10 +94,14 @@ class MobFileCleanerTest {
     assertThat(listMobFiles()).hasSize(1);
   }
 
-  @Test
-  void unreadableStoreFileKeepsEveryFile() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void unreadableStoreFileKeepsEveryFile(boolean isDanglingReference) throws IOException {
     replaceRegion();
     FileUtil.write(fileSystem, storeFile, new byte[10_000]);
+    if (isDanglingReference) {
+      assertThat(fileSystem.rename(storeFile, storeFile.suffix("." + "b".repeat(32)))).isTrue();
+    }
     MobFileCleaner cleaner = new MobFileCleaner(configuration);
 
     assertThatThrownBy(() -> cleaner.cleanFamily(table, table.getColumnFamily(KEY)))
