@@ -5,7 +5,6 @@ import com.google.common.collect.Iterables;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
@@ -21,14 +20,12 @@ import dev.tallow.remote.catalog.SharedObjects;
 import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.TenantRepository;
 import java.io.IOException;
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -37,15 +34,13 @@ import java.util.stream.Collectors;
  * condemned it, and no later commit refers to a condemned name.
  */
 public final class Collector {
-  private static final Duration MAX_CLOCK_LEAD = Duration.ofDays(1);
-
   private final Repository repository;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final PinExpiry pinExpiry;
   private final Pager pager;
   private final SharedObjectCollector sharedObjects = new SharedObjectCollector();
-  private final LongAccumulator newestLogEnd = new LongAccumulator(Math::max, 0);
+  private final ExpiryClock expiryClock;
   private final Map<TenantId, Long> orphanScanTimes = new ConcurrentHashMap<>();
 
   public Collector(Repository repository, Supplier<Settings> settings, InstantSource clock) {
@@ -69,6 +64,7 @@ public final class Collector {
       Ticker ticker,
       Pager pager) {
     this.pager = pager;
+    this.expiryClock = new ExpiryClock(repository, clock, ticker);
     this.pinExpiry = new PinExpiry(ticker);
     this.repository = repository;
     this.settings = settings;
@@ -87,10 +83,13 @@ public final class Collector {
       condemnOrphans(catalog, clock.millis() - orphanAgeMillis);
       orphanScanTimes.put(tenant, clock.millis());
     }
-    long expiryTime = findExpiryTime(catalog);
+    long expiryTime = expiryClock.findExpiryTime(catalog);
     Map<String, Garbage.Pin> expiredPins =
         pinExpiry.selectExpiredPins(
-            tenant, catalog.getRecent().garbage().pins(), clock.millis(), newestLogEnd.get());
+            tenant,
+            catalog.getRecent().garbage().pins(),
+            clock.millis(),
+            expiryClock.getSourceTime());
     RetentionRecords.Listing retentionMarkers =
         repository.getRetentionRecords().listMarkers(tenant);
     CatalogState state =
@@ -174,26 +173,5 @@ public final class Collector {
             update.condemn(orphans);
           }
         });
-  }
-
-  /** Bounds this server's clock by the source's, so that one wrong clock expires little. */
-  private long findExpiryTime(TenantRepository catalog) throws IOException {
-    long now = clock.millis();
-    newestLogEnd.accumulate(getSourceTime(catalog.getState()));
-    if (now - newestLogEnd.get() > MAX_CLOCK_LEAD.toMillis()) {
-      for (TenantId other : repository.listOpenTenants()) {
-        try {
-          newestLogEnd.accumulate(getSourceTime(repository.open(other).getState()));
-        } catch (CorruptObjectException e) {
-          // That tenant's own collection reports it.
-        }
-      }
-    }
-    return Math.min(now, newestLogEnd.get() + MAX_CLOCK_LEAD.toMillis());
-  }
-
-  /** Returns zero for a promoted copy, whose times are from the remote site's own clock. */
-  private static long getSourceTime(CatalogState state) {
-    return state.controls().failover() == null ? state.logEnd() : 0;
   }
 }

@@ -7,6 +7,8 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.Site;
+import dev.tallow.common.primary.Term;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
@@ -15,6 +17,7 @@ import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.RepositoryFixture;
 import dev.tallow.remote.catalog.RestorePlan;
+import dev.tallow.remote.primary.TermChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -63,6 +66,51 @@ class ExpiryClockTest {
         .isEqualTo(expectedState);
   }
 
+  /** The server restarts after 20 days. A clock that jumps lets no monotonic time pass. */
+  @ParameterizedTest
+  @CsvSource({"true,COMPLETE", "false,EXPIRED"})
+  void remotePrimaryExpiresByMonotonicTimeWithoutTheSource(
+      boolean isClockJump, Backup.State expectedState, @TempDir Path directory) throws IOException {
+    RepositoryFixture fixture = new RepositoryFixture(directory);
+    Backup oldest = fixture.completeFull();
+    fixture.completeFull();
+    fixture.catalog.commit(
+        update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
+    fixture.completeFull();
+    Settings settings = new Settings(Map.of("policy.retention", "30d"));
+    AtomicLong nanos = new AtomicLong();
+
+    for (int start = 0; start < 2; start++) {
+      Collector collector =
+          new Collector(fixture.repository, () -> settings, fixture.clock, createTicker(nanos));
+      for (int day = 0; day < 20; day++) {
+        long now = fixture.time.addAndGet(Duration.ofDays(1).toMillis());
+        nanos.addAndGet(isClockJump ? 0 : Duration.ofDays(1).toNanos());
+        fixture.catalog.commit(
+            update -> update.append(Segment.ofIdle(update.getState().logEnd(), now)));
+        collector.runOnce(RepositoryFixture.TENANT);
+      }
+    }
+
+    assertThat(
+            fixture
+                .catalog
+                .refresh()
+                .findBackup(oldest.id())
+                .map(Backup::state)
+                .orElse(Backup.State.EXPIRED))
+        .isEqualTo(expectedState);
+  }
+
+  private static Ticker createTicker(AtomicLong nanos) {
+    return new Ticker() {
+      @Override
+      public long read() {
+        return nanos.get();
+      }
+    };
+  }
+
   @Test
   void clockThatIsAheadRemovesAPinOnlyAfterALeaseWithoutRenewal(@TempDir Path directory)
       throws IOException {
@@ -81,12 +129,7 @@ class ExpiryClockTest {
             new Repository(fixture.storage, wrongClock),
             () -> new Settings(Map.of()),
             wrongClock,
-            new Ticker() {
-              @Override
-              public long read() {
-                return nanos.get();
-              }
-            });
+            createTicker(nanos));
 
     for (int hour = 0; hour < 4; hour++) {
       fixture.time.addAndGet(Duration.ofHours(1).toMillis());
