@@ -72,6 +72,8 @@ final class CellWriter {
       }
     }
     putCells.addAll(session.getBlockClient().writeCells(table, blockCells));
+    session.acquireBudget(putCells);
+    session.acquireBudget(fileCells);
     if (!putCells.isEmpty()) {
       long startNanos = System.nanoTime();
       fileCells.addAll(writePuts(putCells));

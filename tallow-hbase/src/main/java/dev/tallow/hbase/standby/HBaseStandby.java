@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
@@ -45,11 +46,16 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     this.budget = budget;
     this.site = site;
     this.scrubClient = new ScrubClient(site);
-    this.session = new Session(site);
+    this.session = createSession();
   }
 
   public boolean hasNamespace(String namespace) throws IOException {
     return readDescriptor(namespace) != null;
+  }
+
+  public boolean hasApplierFence(String namespace) throws IOException {
+    Fence fence = readFence(namespace);
+    return fence != null && !fence.promoted();
   }
 
   public HBaseSite getSite() {
@@ -186,7 +192,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     String id = Session.computeId(secret);
     Session joined = sessionsById.get(id);
     if (joined == null || !joined.tryRetain()) {
-      joined = new Session(site, secret);
+      joined = new Session(site, secret, budget);
       sessionsById.put(id, joined);
     }
     return joined;
@@ -218,10 +224,14 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     }
   }
 
+  private Session createSession() {
+    return new Session(site, UUID.randomUUID().toString(), budget);
+  }
+
   synchronized Session acquireSession(String namespace) throws IOException {
     while (!session.tryAcquire(namespace)) {
       Session previous = session;
-      session = new Session(site);
+      session = createSession();
       previous.release();
     }
     sessionsById.put(session.getId(), session);

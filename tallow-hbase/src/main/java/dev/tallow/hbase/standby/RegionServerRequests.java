@@ -62,7 +62,8 @@ final class RegionServerRequests<I, R> {
     private List<R> sendItems(List<I> items) throws IOException {
       if (!lacksService) {
         try (Admin admin = session.getSite().getConnection().getAdmin()) {
-          return sender.sendRequest(admin.coprocessorService(server), items);
+          return sender.sendRequest(
+              session.decorateChannel(admin.coprocessorService(server)), items);
         } catch (IOException e) {
           if (!((e instanceof RemoteException remote ? remote.unwrapRemoteException() : e)
               instanceof UnknownProtocolException)) {

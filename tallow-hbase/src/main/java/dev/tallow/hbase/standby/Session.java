@@ -1,10 +1,14 @@
 package dev.tallow.hbase.standby;
 
+import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.model.Cell;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.TableLoader;
+import dev.tallow.plugin.CompressedRpc;
 import dev.tallow.plugin.standby.Fence;
 import java.io.IOException;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -12,6 +16,7 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.client.AsyncConnection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.codec.KeyValueCodecWithTags;
+import org.apache.hadoop.hbase.ipc.CoprocessorRpcChannel;
 import org.apache.hadoop.hbase.security.UserProvider;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.FutureUtils;
@@ -35,6 +40,7 @@ final class Session {
   private final String id;
   private final Map<String, byte[]> attributes;
   private final HBaseSite site;
+  private final @Nullable ReturnBudget budget;
   private final Set<String> usedNamespaces = new HashSet<>();
   private final CellBlockClient blockClient = new CellBlockClient(this);
   private final RowReadClient rowClient = new RowReadClient(this);
@@ -43,11 +49,16 @@ final class Session {
   private int referenceCount = 1;
 
   Session(HBaseSite remote) {
-    this(remote, UUID.randomUUID().toString());
+    this(remote, UUID.randomUUID().toString(), null);
   }
 
-  /** Opens more connections of a session that may belong to another server. */
-  Session(HBaseSite remote, String secret) {
+  /**
+   * Opens more connections of a session that may belong to another server.
+   *
+   * @param budget set if the site is across the link
+   */
+  Session(HBaseSite remote, String secret, @Nullable ReturnBudget budget) {
+    this.budget = budget;
     this.secret = secret;
     markClient = new MarkClient(remote);
     id = computeId(secret);
@@ -75,6 +86,18 @@ final class Session {
 
   HBaseSite getSite() {
     return site;
+  }
+
+  /** Compresses and paces the calls of {@code channel} if they cross the link. */
+  CoprocessorRpcChannel decorateChannel(CoprocessorRpcChannel channel) {
+    return budget == null ? channel : CompressedRpc.decorateChannel(channel, budget::acquireBytes);
+  }
+
+  /** Blocks until {@code cells} may cross the link uncompressed. */
+  void acquireBudget(List<Cell> cells) throws IOException {
+    if (budget != null) {
+      budget.acquireBytes(cells.stream().mapToLong(Cell::rawSize).sum());
+    }
   }
 
   MarkClient getMarkClient() {

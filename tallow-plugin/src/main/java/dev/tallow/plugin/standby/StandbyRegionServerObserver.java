@@ -1,6 +1,7 @@
 package dev.tallow.plugin.standby;
 
 import com.google.protobuf.Service;
+import dev.tallow.plugin.CompressedRpc;
 import dev.tallow.plugin.DataNodeExclusion;
 import dev.tallow.plugin.PluginLinkage;
 import dev.tallow.plugin.RegionReplicaEndpoint;
@@ -48,8 +49,10 @@ public final class StandbyRegionServerObserver
     return PluginLinkage.findFault(getClass()).isPresent()
         ? List.of()
         : List.of(
-            CellBlockService.createService(() -> Objects.requireNonNull(services)),
-            RowReadService.createService(() -> Objects.requireNonNull(services)),
+            CompressedRpc.decorateService(
+                CellBlockService.createService(() -> Objects.requireNonNull(services))),
+            CompressedRpc.decorateService(
+                RowReadService.createService(() -> Objects.requireNonNull(services))),
             RegionRoles.createService(() -> Objects.requireNonNull(services)));
   }
 

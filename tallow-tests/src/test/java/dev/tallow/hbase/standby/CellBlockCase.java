@@ -35,7 +35,7 @@ public final class CellBlockCase {
     try (HBaseStandby standby = new HBaseStandby(remote);
         StandbyReplica replica = standby.claim(new TenantId("blocks", 1), 1)) {
       replica.createTable(SchemaConverter.fromHBase(DESCRIPTOR), List.of(Bytes.toBytes("m")));
-      Session session = new Session(remote, replica.getSecret());
+      Session session = new Session(remote, replica.getSecret(), null);
       try {
         assertThat(session.getBlockClient().writeCells(TABLE, CELLS)).isEmpty();
         List<byte[]> rows = CELLS.stream().map(Cell::row).toList();
