@@ -15,6 +15,8 @@ import dev.tallow.common.model.Superseded;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.primary.Site;
+import dev.tallow.common.primary.Term;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.Storage;
@@ -23,6 +25,7 @@ import dev.tallow.operations.monitor.Metrics;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.primary.TermChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -100,6 +103,24 @@ class RemoteReporterTest {
         .singleElement()
         .asString()
         .startsWith("tenant acme: standby-sync has made no progress");
+  }
+
+  @Test
+  void standbyOfARemotePrimaryIsReportedAlthoughThePolicyTurnsItOff() throws Exception {
+    repository
+        .open(TENANT)
+        .commit(update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
+    repository
+        .open(TENANT)
+        .updateControls(
+            controls -> controls.withPrimary(controls.getPrimary().completeActivation()));
+    Settings settings = new Settings(Map.of("policy.standby", "false"));
+
+    RemoteReport report =
+        new RemoteReporter(storage, repository, () -> settings, clock, Runnable::run)
+            .readReport(null);
+
+    assertThat(report.tenants().get(0).standby()).isNotNull();
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.branch.Branches;
@@ -193,6 +194,18 @@ class StandbyProtectionTest extends StandbyProtectionTestBase {
     runApplierOnce();
 
     assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+  }
+
+  /** The repository predates a switchover, whose record keeps the copy read-only. */
+  @Test
+  void copyWithASiteRecordIsNotReportedAsPromoted() throws Exception {
+    StandbyControl.requestPromotion(fixture.catalog);
+    promoted = true;
+    role = SiteRole.FENCED;
+
+    assertThatThrownBy(this::runApplierOnce).hasMessageContaining("has role FENCED");
+
+    assertThat(getStandby().phase()).isNotEqualTo(Phase.PROMOTED);
   }
 
   @Test

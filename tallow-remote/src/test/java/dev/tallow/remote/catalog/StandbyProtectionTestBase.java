@@ -11,6 +11,7 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.standby.JobRecords;
@@ -47,6 +48,7 @@ abstract class StandbyProtectionTestBase {
   long fencedEpoch = 1;
   long frozenBranch;
   boolean promoted;
+  SiteRole role;
   String writeFailure;
 
   @BeforeEach
@@ -147,7 +149,8 @@ abstract class StandbyProtectionTestBase {
             Set.of(TABLE),
             Long.MAX_VALUE,
             StandbyCluster.Target.NONE,
-            frozenBranch);
+            frozenBranch,
+            role);
     return Reflection.newProxy(
         StandbyCluster.class,
         (proxy, method, arguments) ->

@@ -11,6 +11,7 @@ import dev.tallow.source.spool.TenantSpool;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -52,7 +53,7 @@ final class SwitchoverCase {
   private final Set<Integer> acknowledgedRows = ConcurrentHashMap.newKeySet();
   private final AtomicLong lastWriteNanos = new AtomicLong();
   private final AtomicLong maxStopNanos = new AtomicLong();
-  private volatile Site lastWrittenSite = Site.SOURCE;
+  private final Set<Site> writtenSites = ConcurrentHashMap.newKeySet();
   private volatile boolean isStopped;
 
   SwitchoverCase(ClusterFixture fixture) {
@@ -70,8 +71,8 @@ final class SwitchoverCase {
         .isEqualTo("source");
     for (Site target : List.of(Site.REMOTE, Site.SOURCE)) {
       byte[] purgedRow = Bytes.toBytes("purged" + counter.get());
-      purgeTombstone(lastWrittenSite, purgedRow);
-      runUnderLoad(target, "standby", "switchover", TENANT, "--to", target.toString());
+      purgeTombstone(getOther(target), purgedRow);
+      switchUnderLoad(target, "standby", "switchover", TENANT, "--to", target.toString());
       try (Table table = fixture.getConnection(target).getTable(PURGED_TABLE)) {
         table.put(new Put(purgedRow).addColumn(FAMILY, FAMILY, 50, FAMILY));
       }
@@ -89,6 +90,7 @@ final class SwitchoverCase {
       }
     }
     assertOneChain();
+    assertRestoredRows("switched", Site.SOURCE);
   }
 
   /** Follows {@link #checkBothDirections}, which leaves the source primary. */
@@ -107,7 +109,10 @@ final class SwitchoverCase {
                     .hasStackTraceContaining("is read-only at this site"));
     Set<Integer> fencedRows = readRows(Site.SOURCE, TABLE);
 
-    runUnderLoad(Site.SOURCE, "standby", "failback", TENANT);
+    runUnderLoad(Site.REMOTE, "standby", "rejoin", TENANT);
+    long fullCount = countFulls();
+    interruptSourceQueue();
+    switchUnderLoad(Site.SOURCE, "standby", "failback", TENANT);
 
     assertThat(readRows(Site.SOURCE, TABLE)).containsAll(acknowledgedRows);
     try (Admin admin = fixture.getConnection(Site.SOURCE).getAdmin()) {
@@ -118,14 +123,18 @@ final class SwitchoverCase {
     }
     fixture.runJson("wait", TENANT, "--time", "now", "--consumer", "standby");
     assertThat(readRows(Site.REMOTE, TABLE)).containsAll(acknowledgedRows);
+    assertThat(countFulls()).isEqualTo(fullCount);
   }
 
-  /** The removal makes the source's queue discard, which must not prevent the way back. */
   private void checkRemotePrimary() throws Exception {
     try (Admin admin = fixture.getConnection(Site.REMOTE).getAdmin()) {
       assertThat(admin.getDescriptor(TableName.valueOf(TENANT, "constant")).isReadOnly()).isTrue();
       assertThatThrownBy(() -> admin.deleteNamespace(TENANT)).hasMessageContaining("drop it there");
     }
+  }
+
+  /** The removal makes the queue of a standby discard, which must not prevent a switchover. */
+  private void interruptSourceQueue() throws Exception {
     TenantSpool queue = fixture.openSpool().open(TENANT);
     queue.setMode(SpoolState.Mode.REMOVED);
     queue.setMode(SpoolState.Mode.ACTIVE);
@@ -178,9 +187,17 @@ final class SwitchoverCase {
     }
   }
 
-  private void runUnderLoad(Site target, String... command) throws Exception {
+  private void switchUnderLoad(Site target, String... command) throws Exception {
+    JsonNode result = runUnderLoad(target, command).get(0);
+    assertThat(result.path("state").asText()).isEqualTo("complete");
+    assertThat(result.path("primary_site").asText()).isEqualTo(target.toString());
+  }
+
+  /** Returns once {@code command} has ended, and {@code target} has taken a write. */
+  private JsonNode runUnderLoad(Site target, String... command) throws Exception {
     ExecutorService executor = Executors.newCachedThreadPool();
     isStopped = false;
+    writtenSites.clear();
     lastWriteNanos.set(System.nanoTime());
     maxStopNanos.set(0);
     try {
@@ -189,17 +206,16 @@ final class SwitchoverCase {
               .map(site -> executor.submit(() -> writeUntilStopped(site)))
               .toList();
 
-      JsonNode result = fixture.runJson(command).get(0);
+      JsonNode result = fixture.runJson(command);
 
-      await().atMost(TIMEOUT).until(() -> lastWrittenSite == target);
+      await().atMost(TIMEOUT).until(() -> writtenSites.contains(target));
       isStopped = true;
       for (Future<Void> client : clients) {
         client.get();
       }
       LoggerFactory.getLogger(SwitchoverCase.class)
           .warn("clients could not write for {} ms: {}", maxStopNanos.get() / 1_000_000, result);
-      assertThat(result.path("state").asText()).isEqualTo("complete");
-      assertThat(result.path("primary_site").asText()).isEqualTo(target.toString());
+      return result;
     } finally {
       executor.shutdownNow();
     }
@@ -224,7 +240,7 @@ final class SwitchoverCase {
       table.put(new Put(Bytes.toBytes(row)).addColumn(FAMILY, FAMILY, FAMILY));
     }
     acknowledgedRows.add(row);
-    lastWrittenSite = site;
+    writtenSites.add(site);
     long now = System.nanoTime();
     maxStopNanos.accumulateAndGet(now - lastWriteNanos.getAndSet(now), Math::max);
   }
@@ -232,18 +248,13 @@ final class SwitchoverCase {
   /** The first baseline restores the writes of every term. */
   private void assertOneChain() throws Exception {
     JsonNode events = fixture.runJson("events", "--tenant", TENANT);
-    assertThat(events.findValuesAsText("type"))
-        .as("%s", events)
-        .contains("primary_changed")
-        .isSubsetOf(
-            "primary_changed",
-            "tenant_removed",
-            "tenant_resumed",
-            "operator",
-            "rebaseline_started");
-    assertThat(fixture.runJson("backup", "list", TENANT).findValuesAsText("type"))
-        .containsOnlyOnce("full");
-    assertRestoredRows("switched", lastWrittenSite);
+    assertThat(events.findValuesAsText("type")).as("%s", events).containsOnly("primary_changed");
+    assertThat(countFulls()).isOne();
+  }
+
+  private long countFulls() throws Exception {
+    return Collections.frequency(
+        fixture.runJson("backup", "list", TENANT).findValuesAsText("type"), "full");
   }
 
   private void assertRestoredRows(String namespace, Site primary) throws Exception {
