@@ -39,7 +39,7 @@ import java.util.function.Supplier;
  * never merged into net changes.
  */
 public final class EmbeddedAgent implements Closeable {
-  private static final Duration BARRIER_INTERVAL = Duration.ofMillis(250);
+  private static final Duration BARRIER_INTERVAL = Duration.ofMillis(100);
 
   private final Closer resources = Closer.create();
   private final TaskRunner tasks = new TaskRunner();

@@ -3,8 +3,13 @@ package dev.tallow.cli;
 import com.google.common.base.Throwables;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.primary.Site;
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.standby.OfflinePromotion;
 import dev.tallow.operations.status.RemoteReport;
 import dev.tallow.operations.status.Times;
 import dev.tallow.rpc.api.ApiClient;
@@ -94,6 +99,12 @@ final class StandbyCommand {
         description = "remote (the default), or source after a switchover.")
     Site target = Site.REMOTE;
 
+    @Option(
+        names = "--offline",
+        description =
+            "With --to source, at the source site: promote without a server, after the remote site's loss.")
+    boolean isOffline;
+
     @Mixin DryRunOption dryRun;
 
     private final Map<String, Promotion> promotions = new TreeMap<>();
@@ -102,6 +113,9 @@ final class StandbyCommand {
 
     @Override
     public Integer call() throws IOException, InterruptedException {
+      if (isOffline) {
+        return promoteOffline();
+      }
       List<String> pending = new ArrayList<>(selectTenants(this, tenant, all, refusals));
       try (TaskRunner tasks = new TaskRunner();
           ProgressLine progress = new ProgressLine()) {
@@ -129,6 +143,36 @@ final class StandbyCommand {
       return refusals.isEmpty() ? 0 : TallowCommand.FAILURE;
     }
 
+    private int promoteOffline() throws IOException {
+      if (target != Site.SOURCE || all == (tenant != null)) {
+        throw new ParameterException(
+            spec.commandLine(), "--offline needs --to source, and either TENANT or --all");
+      }
+      List<String> promoted = new ArrayList<>();
+      try (HBaseSite site = HBaseSite.load(getSettings(), SiteSettings.SOURCE_HBASE_CONFIG);
+          OfflinePromotion promotion = new OfflinePromotion(site, getSettings())) {
+        for (String name : tenant == null ? promotion.listNamespaces() : List.of(tenant)) {
+          try {
+            promotion.checkNamespace(name, keepCopy);
+            if (!dryRun.isSet) {
+              promotion.promoteNamespace(name);
+            }
+            promoted.add(name);
+          } catch (RefusedException | IOException e) {
+            refusals.add("tenant %s: %s".formatted(name, Failures.describeFailure(e)));
+          }
+        }
+      }
+      print(
+          Map.of("promoted", promoted, "dry_run", dryRun.isSet),
+          () ->
+              dryRun.getPrefix()
+                  + "Writable at the source, without the writes that the remote site had not sent: "
+                  + promoted);
+      refusals.forEach(refusal -> System.err.println("tallow: " + refusal));
+      return refusals.isEmpty() ? 0 : TallowCommand.FAILURE;
+    }
+
     private @Nullable String describeLoss(Promotion promotion) {
       Long loss = promotion.lossSeconds();
       if (loss == null) {
@@ -140,7 +184,7 @@ final class StandbyCommand {
       return dryRun.isSet
           ? "every later write (%s so far), unless the source drains"
               .formatted(Times.formatDuration(loss))
-          : "every later write (%s so far); the source may still accept writes"
+          : "every later write (%s so far); the old primary may still accept writes"
               .formatted(Times.formatDuration(loss));
     }
 

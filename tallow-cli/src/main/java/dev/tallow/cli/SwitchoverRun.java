@@ -105,7 +105,7 @@ final class SwitchoverRun {
                 () -> "no server accepted the request"));
   }
 
-  /** The servers enforce the timeout. An activation has none, because it cannot be cancelled. */
+  /** The servers enforce the timeout, until the target may be writable. */
   private void waitForSwitchovers() throws IOException, InterruptedException {
     ApiClient api = command.getRemoteApi();
     try (ProgressLine progress = new ProgressLine()) {

@@ -13,12 +13,14 @@ import java.util.Locale;
  * <pre>
  * from              method              to
  * ACTIVE(n, A)      startDrain          DRAINING(n, A), if B is a standby
- * DRAINING(n, A)    completeDrain       ACTIVATING(n+1, B); A becomes the standby
+ * DRAINING(n, A)    completeDrain       ACTIVATING(n+1, B), tentative; A becomes the standby
  * DRAINING(n, A)    cancelDrain         ACTIVATING(n+1, A); B stays the standby
+ * tentative         confirmActivation   the same, in a new revision; it is no longer tentative
+ * tentative         cancelActivation    ACTIVATING(n+2, A), without term n+1
  * any               forceTerm           ACTIVATING(above n, A or B); the other site is fenced
  * ACTIVATING(n, A)  completeActivation  ACTIVE(n, A)
  * ACTIVE(n, A)      rejoinSecondary     the same; a fenced B becomes the standby
- * not DRAINING      fenceSecondary      the same, in a new revision; B is fenced
+ * others            fenceSecondary      the same, in a new revision; B is fenced
  * any               advanceRevision     the same, in a new revision
  * </pre>
  *
@@ -27,7 +29,7 @@ import java.util.Locale;
  * @param terms oldest first; the last is the current one
  * @param revision counts the changes within the current term
  * @param secondaryRole the role of the site that is not primary
- * @param drainDeadline in phase DRAINING, the time after which a server cancels the switchover
+ * @param drainDeadline the time after which a server cancels the switchover; zero once it cannot
  */
 public record PrimaryRecord(
     List<Term> terms, long revision, Phase phase, SiteRole secondaryRole, long drainDeadline) {
@@ -108,6 +110,11 @@ public record PrimaryRecord(
     return secondaryRole == SiteRole.STANDBY && !isChangingSite();
   }
 
+  /** Whether a switchover's term can still be cancelled, because no site may get its record yet. */
+  public boolean isTentative() {
+    return phase == Phase.ACTIVATING && drainDeadline != 0;
+  }
+
   /** Whether the sites may still have the roles of another primary's term. */
   public boolean isChangingSite() {
     return phase == Phase.ACTIVATING && getTerm().cause() != Term.Cause.CANCELLATION;
@@ -145,7 +152,7 @@ public record PrimaryRecord(
   public boolean follows(PrimaryRecord previous) {
     return terms.equals(previous.terms)
         ? revision > previous.revision
-        : terms.subList(0, terms.size() - 1).equals(previous.terms)
+        : terms.subList(0, terms.size() - 1).equals(previous.listLastingTerms())
             && getTerm().number() > previous.getTerm().number();
   }
 
@@ -162,7 +169,22 @@ public record PrimaryRecord(
   /** The caller has proven that the standby holds every write up to {@code boundaryTime}. */
   public PrimaryRecord completeDrain(long termId, long boundaryTime) {
     requirePhase(Phase.DRAINING, "complete a switchover");
-    return addPlannedTerm(termId, getPrimarySite().getOther(), boundaryTime, Term.Cause.SWITCHOVER);
+    PrimaryRecord next =
+        addPlannedTerm(termId, getPrimarySite().getOther(), boundaryTime, Term.Cause.SWITCHOVER);
+    return new PrimaryRecord(next.terms, 0, next.phase, next.secondaryRole, drainDeadline);
+  }
+
+  /** Afterwards the new primary may be writable at any time, even if it does not answer. */
+  public PrimaryRecord confirmActivation() {
+    requireTentative("confirm an activation");
+    return withSecondaryRole(secondaryRole);
+  }
+
+  /** The previous primary continues its log, as after {@link #cancelDrain}. */
+  public PrimaryRecord cancelActivation(long termId, long boundaryTime) {
+    requireTentative("cancel an activation");
+    return addPlannedTerm(
+        termId, getPrimarySite().getOther(), boundaryTime, Term.Cause.CANCELLATION);
   }
 
   public PrimaryRecord cancelDrain(long termId, long boundaryTime) {
@@ -196,7 +218,7 @@ public record PrimaryRecord(
    * already, the new revision fails a rejoin that has not saved those writes.
    */
   public PrimaryRecord fenceSecondary() {
-    if (phase == Phase.DRAINING) {
+    if (phase == Phase.DRAINING || isTentative()) {
       throw createRefusal("fence the standby");
     }
     return withSecondaryRole(SiteRole.FENCED);
@@ -218,11 +240,22 @@ public record PrimaryRecord(
 
   private PrimaryRecord addTerm(Term term, SiteRole role) {
     return new PrimaryRecord(
-        ImmutableList.<Term>builder().addAll(terms).add(term).build(),
+        ImmutableList.<Term>builder().addAll(listLastingTerms()).add(term).build(),
         0,
         Phase.ACTIVATING,
         role,
         0);
+  }
+
+  /** The next term replaces a tentative one, in which nothing has happened. */
+  private List<Term> listLastingTerms() {
+    return isTentative() ? terms.subList(0, terms.size() - 1) : terms;
+  }
+
+  private void requireTentative(String action) {
+    if (!isTentative()) {
+      throw createRefusal(action);
+    }
   }
 
   private void requirePhase(Phase expected, String action) {

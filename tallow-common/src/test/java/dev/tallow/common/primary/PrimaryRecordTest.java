@@ -51,6 +51,7 @@ class PrimaryRecordTest {
             () -> INITIAL.completeDrain(1, 1),
             () -> SWITCHED.cancelDrain(1, 1),
             () -> SWITCHED.startDrain(1),
+            () -> SWITCHED.confirmActivation().cancelActivation(1, 1),
             SWITCHED::rejoinSecondary,
             DRAINING::fenceSecondary);
 
@@ -91,7 +92,8 @@ class PrimaryRecordTest {
     assertThat(SWITCHED.follows(DRAINING)).isTrue();
     assertThat(DRAINING.follows(DRAINING)).isFalse();
     assertThat(DRAINING.follows(SWITCHED)).isFalse();
-    assertThat(promote(DRAINING, 2).follows(SWITCHED)).isFalse();
+    assertThat(promote(DRAINING, 2).follows(SWITCHED.confirmActivation())).isFalse();
+    assertThat(SWITCHED.cancelActivation(12, 1_000).follows(SWITCHED)).isTrue();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.tallow.hbase.standby;
 
 import com.google.common.base.Strings;
 import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.store.IoFutures;
@@ -20,6 +21,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,6 +48,11 @@ public final class HBasePrimarySite implements Closeable {
   /** Has short timeouts, because a caller's drain has a deadline. */
   private final HBaseSite rpcSite;
 
+  /** Has at most two threads for each running {@link #readState}; idle ones exit. */
+  private final ExecutorService readExecutor =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("site-read-%d").build());
+
   public HBasePrimarySite(HBaseSite site) {
 
     this.rpcSite =
@@ -55,18 +64,27 @@ public final class HBasePrimarySite implements Closeable {
             Map.of());
   }
 
-  /** The clock's time is zero unless the site is a standby whose RegionServers all answer. */
+  /** A primary costs one RPC. The clock's time is zero unless all RegionServers answer. */
   public PrimarySite.State readState(TenantId tenant) throws IOException {
     try (Admin admin = rpcSite.getConnection().getAdmin()) {
       RoleService.State state = readRecord(admin, tenant.name());
-      boolean isStandby = NamespaceRole.parse(state.text()).kind() == NamespaceRole.Kind.STANDBY;
+      String text = Strings.emptyToNull(state.text());
+      if (NamespaceRole.parse(state.text()).kind() != NamespaceRole.Kind.STANDBY) {
+        return new PrimarySite.State(
+            text, state.masterStartTime(), state.isApplied(), 0, 0, Set.of());
+      }
+      // Each of the three may cross the link while writes are stopped.
+      Future<Long> clockTime =
+          IoFutures.call(() -> readClockTime(admin, tenant.name(), state), readExecutor);
+      Future<Set<String>> tables =
+          IoFutures.call(() -> listVersionOrderedTables(admin, tenant.name()), readExecutor);
       return new PrimarySite.State(
-          Strings.emptyToNull(state.text()),
+          text,
           state.masterStartTime(),
           state.isApplied(),
           StandbyMarks.read(rpcSite.getConnection(), tenant, 0).getMark(),
-          isStandby ? readClockTime(admin, tenant.name(), state) : 0,
-          listVersionOrderedTables(admin, tenant.name()));
+          IoFutures.getResult(clockTime),
+          IoFutures.getResult(tables));
     }
   }
 
@@ -289,6 +307,7 @@ public final class HBasePrimarySite implements Closeable {
 
   @Override
   public void close() throws IOException {
+    readExecutor.shutdown();
     rpcSite.close();
   }
 }

@@ -192,7 +192,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public boolean isStandby(String tenant) throws IOException {
-    return new StandbyRecords(site).findRecord(tenant).isPresent();
+    return new StandbyRecords(site).isStandby(tenant);
   }
 
   @Override

@@ -11,16 +11,22 @@ import java.util.OptionalLong;
 
 /** Reads which namespaces are standbys at {@code site}, without its master. */
 record StandbyRecords(HBaseSite site) {
-  Optional<SiteRecord> findRecord(String namespace) throws IOException {
-    return SiteRecord.tryParse(new RoleStore(site.getConfiguration()).readText(namespace))
-        .filter(record -> record.role() == SiteRole.STANDBY);
+  boolean isStandby(String namespace) throws IOException {
+    return findRecord(namespace).filter(record -> record.role() == SiteRole.STANDBY).isPresent();
   }
 
-  /** An applier creates the namespace at a rebuilt source, for a tenant that has an id. */
+  /**
+   * Servers fence a rebuilt source for a tenant that has an id, before an applier creates the
+   * namespace. The namespace {@code default} exists at once.
+   */
   OptionalLong findIncarnation(String namespace) throws IOException {
     return findRecord(namespace).stream()
-        .filter(record -> record.site() == Site.SOURCE)
+        .filter(record -> record.site() == Site.SOURCE && record.term().primary() == Site.REMOTE)
         .mapToLong(record -> record.tenant().incarnation())
         .findAny();
+  }
+
+  private Optional<SiteRecord> findRecord(String namespace) throws IOException {
+    return SiteRecord.tryParse(new RoleStore(site.getConfiguration()).readText(namespace));
   }
 }

@@ -43,6 +43,8 @@ public record PrimaryCoordinator(
     Supplier<MasterKeys> keys,
     LongSupplier termIds,
     InstantSource clock) {
+  /** Counts from the drain's deadline, because this cancellation costs a reload of the standby. */
+  private static final Duration ACTIVATION_TIMEOUT = Duration.ofSeconds(5);
 
   /**
    * The result of one step.
@@ -95,7 +97,7 @@ public record PrimaryCoordinator(
 
   /** Does nothing if the record is no longer {@code expected}. */
   void promoteSite(Site target, PrimaryRecord expected) throws IOException {
-    long minNumber = readSite(target, expected).getTermNumber() + 1;
+    long minNumber = readSite(target, expected).getClaimedTermNumber() + 1;
     long termId = termIds.getAsLong();
     commitIfUnchanged(
         expected,
@@ -150,6 +152,9 @@ public record PrimaryCoordinator(
     }
     SiteView primary = views.get(record.getPrimarySite());
     SiteView secondary = views.get(record.getPrimarySite().getOther());
+    if (record.isTentative()) {
+      return advanceTentativeTerm(state, primary, secondary, unreachable);
+    }
     if (secondary != null
         && record.secondaryRole() == SiteRole.STANDBY
         && !secondary.isContinuous()) {
@@ -178,9 +183,7 @@ public record PrimaryCoordinator(
     boolean isSecondaryCurrent = secondary != null && secondary.isCurrent();
     if (primary != null && (isSecondaryCurrent || !fencesFirst)) {
       if (!primary.isCurrent()) {
-        return Switchovers.awaitsTargetLog(state.controls())
-            ? Outcome.ofWait("the new primary's capture has not passed the end of the log")
-            : applyRecord(record.getPrimarySite(), primary);
+        return applyRecord(record.getPrimarySite(), primary);
       }
       if (isActivating) {
         return commitIfUnchanged(
@@ -227,7 +230,7 @@ public record PrimaryCoordinator(
     boolean isFollowing = state.standby().phase() == StandbyState.Phase.FOLLOWING;
     if (!isFollowing || clock.millis() > record.drainDeadline()) {
       String cause = isFollowing ? "it timed out" : "the standby needs a new baseline";
-      return commitIfUnchanged(record, update -> TermChanges.cancelDrain(update, termId, cause));
+      return cancelSwitchover(record, cause);
     }
     if (primary == null || standby == null) {
       return unreachable;
@@ -266,9 +269,46 @@ public record PrimaryCoordinator(
           update.appendIdleRange();
           if (TermChanges.isAppliedThrough(update.getState(), barrier.getAsLong())
               && update.getState().standby().replica().mark() <= standby.state().mark()) {
-            TermChanges.completeDrain(update, termId, standby.state().versionOrderedTables());
+            TermChanges.completeDrain(update, termId);
           }
         });
+  }
+
+  /** Does everything that can be slow or can fail, while the switchover can still be cancelled. */
+  private Outcome advanceTentativeTerm(
+      CatalogState state,
+      @Nullable SiteView target,
+      @Nullable SiteView drained,
+      Outcome unreachable)
+      throws IOException {
+    PrimaryRecord record = state.controls().getPrimary();
+    if (clock.millis() > record.drainDeadline() + ACTIVATION_TIMEOUT.toMillis()) {
+      return cancelSwitchover(record, "its activation timed out");
+    }
+    if (target == null || drained == null) {
+      return unreachable;
+    }
+    if (!target.isContinuous()) {
+      return cancelSwitchover(record, "the standby was rolled back, or promoted offline");
+    }
+    if (Switchovers.awaitsTargetLog(state.controls())) {
+      return Outcome.ofWait("the new primary's capture has not passed the end of the log");
+    }
+    long epoch =
+        sites.apply(record.getPrimarySite()).prepareActivation(catalog.getTenant(), record);
+    return commitIfUnchanged(
+        record,
+        update -> {
+          // A server with a later epoch could still give the copy an applier's fence.
+          if (update.getState().standby().epoch() == epoch) {
+            TermChanges.confirmActivation(update, target.state().versionOrderedTables());
+          }
+        });
+  }
+
+  private Outcome cancelSwitchover(PrimaryRecord record, String cause) throws IOException {
+    long termId = termIds.getAsLong();
+    return commitIfUnchanged(record, update -> TermChanges.cancelSwitchover(update, termId, cause));
   }
 
   /**

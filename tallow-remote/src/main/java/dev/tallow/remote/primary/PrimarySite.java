@@ -1,6 +1,7 @@
 package dev.tallow.remote.primary;
 
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.SiteRecord;
 import java.io.IOException;
 import java.util.OptionalLong;
@@ -16,7 +17,8 @@ public interface PrimarySite {
    * @param masterStartTime changes with every rollback of the site, which restarts its master
    * @param isApplied whether {@link #applyRecord} has completed for {@code recordText}. It is
    *     stored after the regions have closed, so a state that has it has their last writes too.
-   * @param mark the applier's mark, which a rollback of the site lowers; read after the text
+   * @param mark the applier's mark, which a rollback of the site lowers; read after the text. Like
+   *     the next two, it is known only for a standby.
    * @param clockTime a lower bound of the clocks of the site's servers
    * @param versionOrderedTables the tables with a family that has NEW_VERSION_BEHAVIOR
    */
@@ -29,6 +31,12 @@ public interface PrimarySite {
       Set<String> versionOrderedTables) {}
 
   State readState(TenantId tenant) throws IOException;
+
+  /**
+   * Gives the site's copy the attributes and quotas of a primary, unless the catalog no longer has
+   * {@code record}. The copy stays read-only. Returns the standby's epoch under which it did that.
+   */
+  long prepareActivation(TenantId tenant, PrimaryRecord record) throws IOException;
 
   /**
    * Replaces the site's record by {@code text}, if it and the master's start are still those of

@@ -7,6 +7,7 @@ import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Term;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,14 @@ record SiteView(PrimaryRecord record, PrimarySite.State state, @Nullable SiteRec
   /** Whether every region has the role that the record gives it. */
   boolean isCurrent() {
     return hasCurrentCopy() && state.isApplied();
+  }
+
+  /** Includes an offline term, whose sequence ids the terms after its acceptance must exceed. */
+  long getClaimedTermNumber() {
+    return Optional.ofNullable(state.recordText())
+        .flatMap(SiteRecord::tryParse)
+        .map(claimed -> claimed.term().number())
+        .orElse(0L);
   }
 
   long getTermNumber() {

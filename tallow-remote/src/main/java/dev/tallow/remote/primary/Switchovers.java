@@ -240,10 +240,10 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
     String cause =
         Optional.ofNullable(request.error())
             .or(() -> describePreparation(state, request))
-            .map(text -> "; " + text)
-            .orElse("");
+            .orElse(
+                "the standby lagged, or the sites took too long to store the record and to flush");
     return now > request.deadline()
-        ? Optional.of(ended.withError("it timed out" + cause))
+        ? Optional.of(ended.withError("it timed out; " + cause))
         : Optional.empty();
   }
 

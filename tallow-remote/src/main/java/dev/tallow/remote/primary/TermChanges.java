@@ -70,21 +70,11 @@ public final class TermChanges {
   }
 
   /**
-   * Makes the standby the primary. The drained site has the same data, so it follows the log from
-   * the boundary, and the chains continue.
-   *
-   * @param invalidatedTables those whose cells at the standby differ from the log's in a way that
-   *     later writes can reveal
+   * Starts a tentative term of the standby. The drained site has the same data, so it follows the
+   * log from the boundary, and the chains continue.
    */
-  static void completeDrain(CatalogUpdate update, long termId, Set<String> invalidatedTables) {
+  static void completeDrain(CatalogUpdate update, long termId) {
     long boundary = update.getState().logEnd() + 1;
-    String cause = "its tombstones at the new primary differ under NEW_VERSION_BEHAVIOR";
-    List<TimedOperation> invalidations =
-        invalidatedTables.stream()
-            .sorted()
-            .map(table -> new TimedOperation(boundary, new Operation.InvalidateTable(table, cause)))
-            .toList();
-    update.append(new Segment(boundary - 1, boundary, List.of(), invalidations, null));
     StandbyControl.recordCopy(update, boundary);
     StandbyState standby = update.getState().standby();
     // The drained site may still have the stale tombstones of an earlier time as the standby.
@@ -99,17 +89,43 @@ public final class TermChanges {
                 .withPromotionCancelled()
                 .withProgress(boundary - 1, boundary - 1, content)));
     failRunningFulls(update);
-    setRecord(update, getRecord(update).completeDrain(termId, boundary), "after a switchover");
+    setRecord(update, getRecord(update).completeDrain(termId, boundary));
   }
 
-  static void cancelDrain(CatalogUpdate update, long termId, String cause) {
+  /**
+   * Ends the previous primary's log, and lets the sites get the term's record.
+   *
+   * @param invalidatedTables those whose cells at the standby differ from the log's in a way that
+   *     later writes can reveal
+   */
+  static void confirmActivation(CatalogUpdate update, Set<String> invalidatedTables) {
+    long boundary = getRecord(update).getLogBoundary();
+    String cause = "its tombstones at the new primary differ under NEW_VERSION_BEHAVIOR";
+    List<TimedOperation> invalidations =
+        invalidatedTables.stream()
+            .sorted()
+            .map(table -> new TimedOperation(boundary, new Operation.InvalidateTable(table, cause)))
+            .toList();
+    update.append(new Segment(boundary - 1, boundary, List.of(), invalidations, null));
+    setRecord(update, getRecord(update).confirmActivation(), "after a switchover");
+  }
+
+  /** An activation may have changed the standby, which is then loaded again. */
+  static void cancelSwitchover(CatalogUpdate update, long termId, String cause) {
+    PrimaryRecord record = getRecord(update);
+    long logEnd = update.getState().logEnd();
+    if (record.isTentative()) {
+      StandbyControl.revokeCopy(update);
+    }
     updateSwitchover(
         update,
         request ->
             request.withError(request.error() == null ? cause : cause + "; " + request.error()));
     setRecord(
         update,
-        getRecord(update).cancelDrain(termId, update.getState().logEnd()),
+        record.isTentative()
+            ? record.cancelActivation(termId, logEnd)
+            : record.cancelDrain(termId, logEnd),
         "again, because the switchover was cancelled: " + cause);
   }
 
@@ -158,7 +174,7 @@ public final class TermChanges {
   /** Keeps the applier from a standby that may hold the only copy of some writes. */
   public static void fenceStandby(CatalogUpdate update, long termId, String cause) {
     if (getRecord(update).phase() == PrimaryRecord.Phase.DRAINING) {
-      cancelDrain(update, termId, cause);
+      cancelSwitchover(update, termId, cause);
     }
     StandbyControl.fenceCopy(update, cause);
   }

@@ -20,9 +20,9 @@ public final class CopyActivation {
 
   /**
    * Prepares the copy in {@code cluster} for the term of {@code record}, unless that has changed.
-   * It stays read-only until its site has that record.
+   * It stays read-only until its site has that record. Returns the epoch.
    */
-  public static void prepareCopy(
+  public static long prepareCopy(
       StandbyContext context, StandbyCluster cluster, PrimaryRecord record)
       throws IOException, InterruptedException {
     TenantId tenant = context.catalog().getTenant();
@@ -53,6 +53,7 @@ public final class CopyActivation {
               .map(Switchover.Copy::maxStaleTimestamp)
               .orElse(-1L));
     }
+    return claimed.standby().epoch();
   }
 
   /** Returns the namespace's settings at {@code cut}, or null if the repository lacks them. */

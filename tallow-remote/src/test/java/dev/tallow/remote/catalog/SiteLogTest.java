@@ -9,6 +9,7 @@ import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.Shipment;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
@@ -17,16 +18,20 @@ import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Switchover;
+import dev.tallow.common.primary.Term;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.PrimarySite;
 import dev.tallow.remote.primary.Promotions;
+import dev.tallow.remote.primary.Rejoins;
 import dev.tallow.remote.primary.Switchovers;
+import dev.tallow.remote.primary.TermChanges;
 import dev.tallow.remote.receive.FrameReceiver;
 import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +40,9 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which site's log extends a tenant's, and what a switchover waits for. */
 class SiteLogTest {
@@ -51,6 +59,7 @@ class SiteLogTest {
     String text;
     long barrierTime;
     boolean isDown;
+    Runnable onRecord = () -> {};
 
     @Override
     public State readState(TenantId tenant) throws IOException {
@@ -61,8 +70,14 @@ class SiteLogTest {
     }
 
     @Override
+    public long prepareActivation(TenantId tenant, PrimaryRecord record) throws IOException {
+      return fixture.catalog.refresh().standby().epoch();
+    }
+
+    @Override
     public void applyRecord(TenantId tenant, State expected, String newText) {
       text = newText;
+      onRecord.run();
       barrierTime = fixture.time.get() + 1;
     }
 
@@ -165,6 +180,46 @@ class SiteLogTest {
         .contains(fixture.time.get());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void activationTimesOutAndLeavesThePrimaryAndItsLog(boolean isTargetDown) throws IOException {
+    completeDrain();
+    if (isTargetDown) {
+      sites.get(Site.REMOTE).isDown = true;
+      reportIdle(Site.REMOTE);
+    }
+    assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.FENCED);
+
+    fixture.time.addAndGet(2 * TIMEOUT.toMillis());
+    runSteps();
+    sites.get(Site.REMOTE).isDown = false;
+    reportIdle(Site.REMOTE);
+    reportIdle(Site.SOURCE);
+
+    assertThat(readRequest().error()).contains("its activation timed out");
+    assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.PRIMARY);
+    assertThat(sites.get(Site.REMOTE).getRole()).isEqualTo(SiteRole.STANDBY);
+    assertThat(Chains.findNewestWindow(fixture.catalog.refresh()).map(Window::to))
+        .contains(fixture.time.get());
+  }
+
+  /** A target that does not answer may have got its record, and be writable for its clients. */
+  @Test
+  void confirmedActivationNeverTimesOutAndEndsWithAPromotion() throws IOException {
+    completeDrain();
+    sites.get(Site.SOURCE).onRecord = () -> sites.get(Site.REMOTE).isDown = true;
+    reportIdle(Site.REMOTE);
+
+    fixture.time.addAndGet(2 * TIMEOUT.toMillis());
+    runSteps();
+    assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.STANDBY);
+
+    fixture.catalog.commit(
+        update -> Promotions.requestPromotion(update, TENANT, Site.SOURCE, false));
+    runSteps();
+    assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.PRIMARY);
+  }
+
   @Test
   void unreachableTargetNeverStopsWrites() throws IOException {
     sites.get(Site.REMOTE).isDown = true;
@@ -250,14 +305,78 @@ class SiteLogTest {
     assertThat(fixture.repository.findTenant(TENANT.name())).contains(TENANT);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "the namespace cannot be dropped",
+      withExceptions = RefusedException.class)
+  void defaultRejoinsARebuiltSourceThatGaveItANewId() throws IOException {
+    TenantId tenant = new TenantId("default", 1);
+    fixture
+        .repository
+        .open(tenant)
+        .commit(update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
+    fixture
+        .repository
+        .open(new TenantId("default", fixture.time.get()))
+        .appendSegments(List.of(Segment.ofIdle(0, 10)), 0);
+    fixture.repository.refreshTenants();
+
+    Rejoins.checkRequest(fixture.repository, tenant);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it is confirmed and dropped", withExceptions = AssertionError.class)
+  void unsentLogOfADeposedPrimaryReachesTheRepository() throws IOException {
+    long logEnd = completeSwitchover();
+    TimedOperation unsent = new TimedOperation(logEnd + 10, new Operation.DropTable("t"));
+    fixture.catalog.commit(
+        update -> TermChanges.forceTerm(update, 0, 2, Site.SOURCE, Term.Cause.PROMOTION));
+    runSteps();
+    reportIdle(Site.SOURCE);
+
+    shipSegment(Site.REMOTE, new Segment(logEnd, logEnd + 10, List.of(), List.of(unsent), null));
+
+    List<TimedOperation> stored = new ArrayList<>();
+    for (TenantId tenant : fixture.repository.refreshTenants()) {
+      fixture
+          .repository
+          .open(tenant)
+          .refresh()
+          .log()
+          .forEach(segment -> stored.addAll(segment.operations()));
+    }
+    assertThat(stored).contains(unsent);
+  }
+
+  @Test
+  void acceptedOfflineTermIsFollowedByAGreaterOne() throws IOException {
+    Term offline = new Term(7, 1, Site.SOURCE, fixture.time.get(), Term.Cause.PROMOTION);
+    sites.get(Site.SOURCE).text =
+        new SiteRecord(
+                TENANT, Site.SOURCE, SiteRole.PRIMARY, offline, 0, PrimaryRecord.Phase.ACTIVE)
+            .format(MasterKeys.generate());
+    requestSwitchover();
+
+    fixture.catalog.commit(
+        update -> Promotions.requestPromotion(update, TENANT, Site.SOURCE, false));
+    runSteps();
+
+    assertThat(readRecord().getTerm().number()).isEqualTo(8);
+    assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.PRIMARY);
+  }
+
   /** Returns the end of the log. */
   private long completeSwitchover() throws IOException {
-    startDrain();
-    reportIdle(Site.REMOTE);
-    reportIdle(Site.SOURCE);
+    completeDrain();
     reportIdle(Site.REMOTE);
     assertThat(readRecord().acceptsLog(Site.REMOTE)).isTrue();
     return fixture.catalog.refresh().logEnd();
+  }
+
+  private void completeDrain() throws IOException {
+    startDrain();
+    reportIdle(Site.REMOTE);
+    reportIdle(Site.SOURCE);
   }
 
   private void startDrain() throws IOException {

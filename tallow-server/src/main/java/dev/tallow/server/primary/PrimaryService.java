@@ -38,7 +38,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
@@ -49,7 +48,7 @@ public final class PrimaryService {
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
   /** Clients may be waiting. */
-  private static final Duration POLL_DELAY = Duration.ofMillis(100);
+  private static final Duration POLL_DELAY = Duration.ofMillis(50);
 
   private static final Duration FAULT_DELAY = Duration.ofSeconds(1);
 
@@ -63,8 +62,7 @@ public final class PrimaryService {
   private final StandbyService standbys;
   private final Function<Site, SealRequests> seals;
 
-  /** One for each site, because a lost site occupies all threads. */
-  private final Map<Site, ExecutorService> readExecutors;
+  private final Map<Site, RecordReads> reads;
 
   private final SecureRandom random = new SecureRandom();
   private final Cache<TenantId, PrimaryRecord> settledRecords =
@@ -80,10 +78,10 @@ public final class PrimaryService {
     this.repository = repository;
     this.standbys = standbys;
     this.seals = seals;
-    this.readExecutors =
+    this.reads =
         Maps.toMap(
             List.of(Site.values()),
-            site -> context.tasks().newExecutor(site + "-record", THREAD_COUNT));
+            site -> new RecordReads(context.tasks().newExecutor(site + "-record", THREAD_COUNT)));
   }
 
   public static PrimaryService start(
@@ -229,7 +227,7 @@ public final class PrimaryService {
                         standbys.getClusters(),
                         seals.apply(site),
                         standby,
-                        Objects.requireNonNull(readExecutors.get(site)))),
+                        Objects.requireNonNull(reads.get(site)))),
         () -> keys,
         random::nextLong,
         context.clock());

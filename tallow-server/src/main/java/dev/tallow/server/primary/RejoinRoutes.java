@@ -16,6 +16,7 @@ import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.primary.PrimaryCoordinator;
+import dev.tallow.remote.primary.Rejoins;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.RejoinView;
@@ -100,8 +101,7 @@ record RejoinRoutes(
     if (record.secondaryRole() == SiteRole.STANDBY) {
       return describeRejoin(catalog, null);
     }
-    controls.requireNoHold(tenant, "a rejoin");
-    requireNoSuccessor(tenant);
+    Rejoins.checkRequest(context.catalog(), tenant);
     clusters.checkSource();
     PrimaryCoordinator coordinator = coordinators.apply(catalog);
     RejoinSnapshots snapshots =
@@ -119,20 +119,6 @@ record RejoinRoutes(
     coordinator.rejoinSecondary(
         record, "its earlier tables are the snapshots %s* there".formatted(snapshots.getPrefix()));
     return describeRejoin(catalog, snapshots.getPrefix());
-  }
-
-  /** The source would go on sending the namespace under that other id. */
-  private void requireNoSuccessor(TenantId tenant) throws IOException {
-    for (TenantId other : context.catalog().listTenants()) {
-      if (other.name().equals(tenant.name()) && other.compareTo(tenant) > 0) {
-        CatalogState state = context.catalog().open(other).refresh();
-        if (!state.dropped() && state.controls().failover() == null) {
-          throw new RefusedException(
-              "the source has a new namespace %s, which is tenant %s; drop it there, and repeat"
-                  .formatted(tenant.name(), other));
-        }
-      }
-    }
   }
 
   private static RejoinView describeRejoin(TenantCatalog catalog, @Nullable String snapshotPrefix)

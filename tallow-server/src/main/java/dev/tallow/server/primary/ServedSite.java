@@ -7,8 +7,7 @@ import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
-import dev.tallow.common.store.IoFutures;
-import dev.tallow.common.work.Failures;
+import dev.tallow.common.primary.Term;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.primary.PrimarySite;
 import dev.tallow.remote.standby.CopyActivation;
@@ -17,26 +16,17 @@ import dev.tallow.server.standby.SiteClusters;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 
 /**
  * One site, for one step of one tenant's coordinator. It joins the site's records, its copy and its
  * capture.
  */
 final class ServedSite implements PrimarySite {
-  /** HBase's client waits half a minute for a lost site, and a promotion must not. */
-  private static final Duration READ_TIMEOUT = Duration.ofSeconds(4);
-
   private final Site site;
-  private final ExecutorService executor;
+  private final RecordReads reads;
   private final SiteClusters clusters;
   private final SealRequests seals;
   private final StandbyContext context;
@@ -47,8 +37,8 @@ final class ServedSite implements PrimarySite {
       SiteClusters clusters,
       SealRequests seals,
       StandbyContext context,
-      ExecutorService executor) {
-    this.executor = executor;
+      RecordReads reads) {
+    this.reads = reads;
     this.site = site;
     this.clusters = clusters;
     this.seals = seals;
@@ -57,21 +47,7 @@ final class ServedSite implements PrimarySite {
 
   @Override
   public State readState(TenantId tenant) throws IOException {
-    Future<State> read =
-        executor.submit(() -> clusters.getStandby(site).getRecords().readState(tenant));
-    State state;
-    try {
-      state = read.get(READ_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-    } catch (ExecutionException e) {
-      throw new IOException(Failures.describeFailure(IoFutures.unwrap(e)), e);
-    } catch (TimeoutException e) {
-      // An interrupt could keep a slow first connection from ever completing.
-      read.cancel(false);
-      throw new IOException("no reply within " + READ_TIMEOUT.toSeconds() + " s", e);
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new InterruptedIOException("interrupted while reading the record of " + tenant);
-    }
+    State state = reads.runRead(() -> clusters.getStandby(site).getRecords().readState(tenant));
     masterStartTime = state.masterStartTime();
     return state;
   }
@@ -83,15 +59,28 @@ final class ServedSite implements PrimarySite {
     if (copy.role() == SiteRole.PRIMARY
         && record.isChangingSite()
         && copy.equals(record.toSiteRecord(tenant, site))
-        && isCopy(tenant, expected)) {
-      try {
-        CopyActivation.prepareCopy(context, clusters.getStandby(site), record);
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-        throw new InterruptedIOException("interrupted while activating tenant " + tenant);
-      }
+        && needsPreparation(tenant, record, expected)) {
+      prepareActivation(tenant, record);
     }
     clusters.getStandby(site).getRecords().applyRecord(tenant, expected, text);
+  }
+
+  @Override
+  public long prepareActivation(TenantId tenant, PrimaryRecord record) throws IOException {
+    try {
+      return CopyActivation.prepareCopy(context, clusters.getStandby(site), record);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while activating tenant " + tenant);
+    }
+  }
+
+  /** A switchover has prepared its target, unless that was rolled back since. */
+  private boolean needsPreparation(TenantId tenant, PrimaryRecord record, State state)
+      throws IOException {
+    return record.getTerm().cause() == Term.Cause.SWITCHOVER
+        ? clusters.getStandby(site).hasApplierFence(tenant.name())
+        : isCopy(tenant, state);
   }
 
   /** Whether the site is a standby, or was fenced while an applier held it. */

@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.PrimaryRecord;
+import dev.tallow.common.primary.Site;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.standby.HBasePrimarySite;
+import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.hbase.standby.OfflinePromotion;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.NamespaceService;
 import dev.tallow.remote.primary.PrimarySite;
@@ -15,6 +21,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -24,6 +31,7 @@ import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
 
 /** The roles that a site record gives a namespace of the source. */
@@ -134,15 +142,42 @@ interface RoleCases {
     }
   }
 
+  @Test
+  default void offlinePromotionMakesAStandbyWritableAndLogsItsWrites() throws Exception {
+    SourceRig rig = getRig();
+    TableName table = rig.createTenant("offline_role", 1);
+    TenantId tenant = new TenantId("offline_role", 1);
+    rig.putValue(table, "first");
+    PrimaryRecord switched =
+        PrimaryRecord.createInitial(Site.SOURCE).startDrain(0).completeDrain(1, 1);
+    applyRecord(table, switched.toSiteRecord(tenant, Site.SOURCE).format(MasterKeys.generate()));
+
+    try (HBaseStandby standby = new HBaseStandby(rig.site);
+        OfflinePromotion promotion = new OfflinePromotion(rig.site, new Settings(Map.of()))) {
+      retryCall(() -> standby.claim(tenant, 1).close());
+      assertThatThrownBy(() -> rig.putValue(table, "refused")).hasMessageContaining("read-only");
+      promotion.checkNamespace(tenant.name(), false);
+      retryCall(() -> promotion.promoteNamespace(tenant.name()));
+    }
+    rig.putValue(table, "second");
+    rig.probe.catchUp();
+
+    assertThat(rig.listValues("offline_role")).containsExactlyInAnyOrder("first", "second");
+  }
+
+  /** A call that times out is repeated, as by the coordinator. */
+  private static void retryCall(ThrowingRunnable call) {
+    await()
+        .pollDelay(Duration.ZERO)
+        .atMost(CaptureProbe.TIMEOUT)
+        .ignoreExceptionsInstanceOf(IOException.class)
+        .untilAsserted(call);
+  }
+
   private void applyRecord(TableName table, String text) throws IOException {
     TenantId tenant = new TenantId(table.getNamespaceAsString(), 1);
     try (HBasePrimarySite site = new HBasePrimarySite(getRig().site)) {
-      // A call that times out is repeated, as by the coordinator.
-      await()
-          .pollDelay(Duration.ZERO)
-          .atMost(CaptureProbe.TIMEOUT)
-          .ignoreExceptionsInstanceOf(IOException.class)
-          .untilAsserted(() -> site.applyRecord(tenant, site.readState(tenant), text));
+      retryCall(() -> site.applyRecord(tenant, site.readState(tenant), text));
       assertThat(site.readState(tenant).isApplied()).isTrue();
     }
   }

@@ -3,6 +3,7 @@ package dev.tallow.tests.simulation;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
@@ -166,10 +167,12 @@ final class PrimaryChecks {
     for (Backup full : state.listRunningFulls()) {
       require(fullSites.get(full.id()) == primary, "FullHasOneSite", full.id());
     }
-    for (Term term : state.controls().getPrimary().terms()) {
+    PrimaryRecord record = state.controls().getPrimary();
+    for (Term term : record.terms()) {
       long boundary = term.boundaryTime();
       require(
           term.cause() != Term.Cause.SWITCHOVER
+              || (record.isTentative() && term.equals(record.getTerm()))
               || state.listSegments(boundary - 1, boundary).stream()
                   .flatMap(segment -> segment.operations().stream())
                   .anyMatch(timed -> timed.operation() instanceof Operation.InvalidateTable),

@@ -85,7 +85,8 @@ record PrimaryLogModel(PrimarySimulation simulation) {
         model.loadImage(image.get());
         commitProgress(catalog, model, state.logEnd());
       }
-    } else if (model.mark != standby.replica().mark()
+    } else if (model.isPrepared
+        || model.mark != standby.replica().mark()
         || unapplied.stream().anyMatch(segment -> segment.gap() != null)) {
       catalog.updateStandby(current -> current.withBaselineRequired(current.watermark()));
     } else if (!unapplied.stream().allMatch(Segment::isIdle)) {

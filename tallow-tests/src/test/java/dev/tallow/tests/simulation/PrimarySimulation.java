@@ -33,6 +33,7 @@ import java.util.function.Consumer;
 final class PrimarySimulation {
   static final TenantId TENANT = new TenantId("acme", 1);
 
+  static final String TENTATIVE_PHASE = "tentative";
   private static final int SERVER_COUNT = 2;
   private static final int ROW_COUNT = 3;
   private static final long FALSE_TERM_NUMBER = 500_000;
@@ -108,6 +109,10 @@ final class PrimarySimulation {
     state.controls().getPrimary().terms().stream()
         .map(term -> term.cause() + " at " + term.primary())
         .forEach(scheduler::count);
+    if (state.events().stream()
+        .anyMatch(event -> event.message().contains("activation timed out"))) {
+      scheduler.count("activation timeout");
+    }
     scheduler.throwFailure();
     return scheduler.getCounts();
   }
@@ -127,6 +132,11 @@ final class PrimarySimulation {
 
   PrimaryRecord readRecord() {
     return readCatalog().controls().getPrimary();
+  }
+
+  private String describePhase() {
+    PrimaryRecord record = readRecord();
+    return record.isTentative() ? TENTATIVE_PHASE : record.phase().toString();
   }
 
   private void startServers() {
@@ -214,11 +224,12 @@ final class PrimarySimulation {
           PrimarySiteModel model = sites.get(scheduler.drawElement(List.of(Site.values())));
           if (scheduler.drawBoolean(0.4) && !isCompromised) {
             model.unreachableUntil = scheduler.getTime() + scheduler.drawFaultMillis(6);
+            scheduler.count("pause of %s in %s".formatted(model.site, describePhase()));
           }
           scheduler
               .drawElement(servers)
               .process()
-              .pauseAround(() -> scheduler.count("pause in " + readRecord().phase()));
+              .pauseAround(() -> scheduler.count("pause in " + describePhase()));
         });
     // Stores of one site are often restored together, so the rollbacks share their times.
     List<Consumer<List<Runnable>>> snapshots = new ArrayList<>();
@@ -249,17 +260,17 @@ final class PrimarySimulation {
     MemoryObjectStore copy = new MemoryObjectStore();
     copy.copyFrom(disk);
     return () -> {
-      scheduler.count("rollback of repository in " + readRecord().phase());
+      scheduler.count("rollback of repository in " + describePhase());
       disk.copyFrom(copy);
       openCatalog();
-      scheduler.count("rollback of repository to " + readRecord().phase());
+      scheduler.count("rollback of repository to " + describePhase());
     };
   }
 
   private Runnable takeSiteSnapshot(Site site) {
     Runnable rollback = sites.get(site).takeSnapshot();
     return () -> {
-      scheduler.count("rollback of %s in %s".formatted(site, readRecord().phase()));
+      scheduler.count("rollback of %s in %s".formatted(site, describePhase()));
       checks.isPlanned = false;
       rollback.run();
     };

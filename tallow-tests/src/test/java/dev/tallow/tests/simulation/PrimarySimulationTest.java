@@ -34,7 +34,7 @@ class PrimarySimulationTest {
   @CsvSource(
       textBlock =
           """
-          '', 'pause in ;SWITCHOVER at remote;SWITCHOVER at source;CANCELLATION at source;CANCELLATION at remote;crash;refused record;late record'
+          '', 'pause in ;pause of source in ;pause of remote in ;activation timeout;SWITCHOVER at remote;SWITCHOVER at source;CANCELLATION at source;CANCELLATION at remote;crash;refused record;late record'
           PROMOTIONS, 'pause in ;PROMOTION at remote;PROMOTION at source;refused log'
           REPOSITORY_ROLLBACK, 'rollback of repository in ;rollback of repository to ;RECOVERY at remote;RECOVERY at source;standby ahead'
           SOURCE_ROLLBACK, 'rollback of source in ;needs operator'
@@ -54,6 +54,7 @@ class PrimarySimulationTest {
       if (occurrence.endsWith(" ")) {
         Arrays.stream(PrimaryRecord.Phase.values())
             .forEach(phase -> expected.add(occurrence + phase));
+        expected.add(occurrence + PrimarySimulation.TENTATIVE_PHASE);
       } else {
         expected.add(occurrence);
       }

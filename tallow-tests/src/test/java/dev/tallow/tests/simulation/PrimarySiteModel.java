@@ -10,6 +10,7 @@ import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Term;
+import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.primary.PrimarySite;
 import dev.tallow.tests.simulation.PrimaryTable.Change;
 import java.io.IOException;
@@ -37,6 +38,9 @@ final class PrimarySiteModel {
   long mark;
   long unreachableUntil;
 
+  /** The marks are deleted. A greater epoch still shows what {@link #mark} is ahead of. */
+  boolean isPrepared;
+
   /** If set, the site reports this in place of its record, and applies none. */
   String falseText;
 
@@ -46,6 +50,7 @@ final class PrimarySiteModel {
   private final List<String> unsealed = new ArrayList<>();
   private final List<Runnable> pastRequests = new ArrayList<>();
   private final Map<String, Long> barriers = new HashMap<>();
+  private long preparationFailsUntil;
   private long sequenceId;
   private long lastTimestamp;
   private long sealedTo;
@@ -108,6 +113,7 @@ final class PrimarySiteModel {
 
   void loadImage(PrimaryTable image) {
     table = image;
+    isPrepared = false;
     table.cells().replaceAll(cell -> cell.withSequenceId(++sequenceId));
   }
 
@@ -152,6 +158,7 @@ final class PrimarySiteModel {
     } else if (term.primary() != site && opened.role() != SiteRole.STANDBY) {
       unsealed.clear();
       mark = 0;
+      isPrepared = false;
     }
     simulation.checks.checkRoleChange(this, next);
     opened = next;
@@ -164,6 +171,7 @@ final class PrimarySiteModel {
     String savedText = recordText;
     String savedAppliedText = appliedText;
     long savedMark = mark;
+    boolean wasPrepared = isPrepared;
     long savedSequenceId = sequenceId;
     return () -> {
       masterStartTime = scheduler.getTime();
@@ -173,6 +181,7 @@ final class PrimarySiteModel {
       unsealed.clear();
       barriers.clear();
       mark = savedMark;
+      isPrepared = wasPrepared;
       if (simulation.bug != PrimaryBug.RECORD_SURVIVES_ROLLBACK) {
         recordText = savedText;
         appliedText = savedAppliedText;
@@ -222,11 +231,29 @@ final class PrimarySiteModel {
             masterStartTime,
             Objects.equals(appliedText, recordText)
                 || simulation.bug == PrimaryBug.FENCE_WITHOUT_CLOSE,
-            mark,
+            isPrepared ? 0 : mark,
             simulation.bug == PrimaryBug.CLOCK_IS_IGNORED ? Long.MAX_VALUE : getClockTime(),
             simulation.bug == PrimaryBug.ORDERED_TABLE_IS_IGNORED
                 ? Set.of()
                 : Set.of(ORDERED_TABLE));
+      }
+
+      @Override
+      public long prepareActivation(TenantId tenant, PrimaryRecord record) throws IOException {
+        beginCall();
+        CatalogState state = simulation.readCatalog();
+        if (!state.controls().getPrimary().equals(record)) {
+          throw new IOException("the activation has ended");
+        }
+        if (scheduler.injectsFaults() && scheduler.drawBoolean(0.2)) {
+          preparationFailsUntil = scheduler.getTime() + scheduler.drawMillis(25);
+        }
+        isPrepared = true;
+        if (scheduler.getTime() < preparationFailsUntil) {
+          throw new IOException("a region does not load the fence");
+        }
+        process.injectFault();
+        return state.standby().epoch();
       }
 
       @Override

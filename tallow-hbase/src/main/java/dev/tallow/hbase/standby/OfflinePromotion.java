@@ -1,0 +1,109 @@
+package dev.tallow.hbase.standby;
+
+import dev.tallow.common.config.Settings;
+import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.common.link.ReturnBudget;
+import dev.tallow.common.model.RefusedException;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.PrimaryRecord;
+import dev.tallow.common.primary.Site;
+import dev.tallow.common.primary.SiteRecord;
+import dev.tallow.common.primary.SiteRole;
+import dev.tallow.common.primary.Term;
+import dev.tallow.hbase.HBaseSite;
+import dev.tallow.plugin.standby.Fence;
+import dev.tallow.remote.primary.PrimarySite;
+import dev.tallow.remote.standby.StandbyReplica;
+import java.io.Closeable;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeSet;
+
+/**
+ * Makes the source writable without a server, after the loss of a remote primary. The source has no
+ * master key, so servers accept this term only once an operator promotes the source there too.
+ */
+public final class OfflinePromotion implements Closeable {
+  private final HBaseStandby source;
+
+  public OfflinePromotion(HBaseSite site, Settings settings) {
+    source =
+        new HBaseStandby(site, new ReturnBudget(() -> settings, InstantSource.system(), () -> 1));
+  }
+
+  /** Lists the namespaces that a record makes read-only, or whose promotion was interrupted. */
+  public List<String> listNamespaces() throws IOException {
+    List<String> namespaces = new ArrayList<>();
+    for (String namespace : new TreeSet<>(source.getRecords().listNamespaces())) {
+      SiteRecord record = requireRecord(namespace);
+      if (record.role() != SiteRole.PRIMARY
+          || !source.getRecords().readState(record.tenant()).isApplied()) {
+        namespaces.add(namespace);
+      }
+    }
+    return namespaces;
+  }
+
+  /** Throws {@link RefusedException} unless {@link #promoteNamespace} may follow. */
+  public void checkNamespace(String namespace, boolean keepsCopy) throws IOException {
+    SiteRecord record = requireRecord(namespace);
+    if (!source.hasNamespace(namespace)) {
+      throw new RefusedException("the source has no copy of tenant " + namespace);
+    }
+    boolean isLoading =
+        source.inspect(namespace).filter(holder -> holder.target().baselining()).isPresent();
+    boolean isDeposed = record.role() == SiteRole.FENCED && record.term().primary() == Site.REMOTE;
+    if (!keepsCopy && (isDeposed || isLoading)) {
+      throw new RefusedException(
+          "the source's copy of tenant %s is %s, and lacks the primary's later writes; add --keep-copy to promote it as it is"
+              .formatted(namespace, isDeposed ? "fenced" : "being reloaded"));
+    }
+  }
+
+  /** Idempotent. */
+  public void promoteNamespace(String namespace) throws IOException {
+    TenantId tenant = requireRecord(namespace).tenant();
+    PrimarySite.State state = source.getRecords().readState(tenant);
+    String text = String.valueOf(state.recordText());
+    SiteRecord record = SiteRecord.tryParse(text).orElseThrow(() -> createRefusal(namespace));
+    if (record.role() != SiteRole.PRIMARY) {
+      long now = System.currentTimeMillis();
+      Fence fence = source.readFence(namespace);
+      if (fence != null && !fence.promoted()) {
+        try (StandbyReplica replica = source.claim(tenant, fence.epoch() + 1)) {
+          // Only the repository has a closer bound of the stale tombstones.
+          replica.promote(null, now);
+        }
+      }
+      Term term =
+          new Term(
+              record.term().number() + 1,
+              new SecureRandom().nextLong(),
+              Site.SOURCE,
+              now,
+              Term.Cause.PROMOTION);
+      text =
+          new SiteRecord(tenant, Site.SOURCE, SiteRole.PRIMARY, term, 0, PrimaryRecord.Phase.ACTIVE)
+              .format(MasterKeys.generate());
+    }
+    source.getRecords().applyRecord(tenant, state, text);
+  }
+
+  private SiteRecord requireRecord(String namespace) throws IOException {
+    return source.getRecords().findRecord(namespace).orElseThrow(() -> createRefusal(namespace));
+  }
+
+  private static RefusedException createRefusal(String namespace) {
+    return new RefusedException(
+        "tenant %s has never switched over or rejoined, so the source is not its standby"
+            .formatted(namespace));
+  }
+
+  @Override
+  public void close() throws IOException {
+    source.close();
+  }
+}
