@@ -1,5 +1,6 @@
 package dev.tallow.remote.standby;
 
+import com.google.common.base.Stopwatch;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
@@ -11,6 +12,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.StandbyState;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -26,7 +28,9 @@ public final class CopyActivation {
       StandbyContext context, StandbyCluster cluster, PrimaryRecord record)
       throws IOException, InterruptedException {
     TenantId tenant = context.catalog().getTenant();
+    Stopwatch stopwatch = Stopwatch.createStarted();
     NamespaceSettings settings = findSettings(context, record.getLogBoundary() - 1);
+    Duration settingsTime = stopwatch.elapsed();
     long fencedEpoch = cluster.inspect(tenant.name()).map(StandbyCluster.Holder::epoch).orElse(0L);
     CatalogState claimed =
         context
@@ -44,6 +48,7 @@ public final class CopyActivation {
                           standby.withEpoch(Math.max(standby.epoch(), fencedEpoch) + 1)));
                 });
     try (StandbyReplica replica = cluster.claim(tenant, claimed.standby().epoch())) {
+      Duration claimTime = stopwatch.elapsed();
       replica.promote(
           settings,
           claimed
@@ -52,6 +57,13 @@ public final class CopyActivation {
               .map(Switchover::copy)
               .map(Switchover.Copy::maxStaleTimestamp)
               .orElse(-1L));
+      LoggerFactory.getLogger(CopyActivation.class)
+          .info(
+              "tenant {} took a step to prepare its copy: settings after {} ms, claimed after {} ms, ready after {} ms",
+              tenant,
+              settingsTime.toMillis(),
+              claimTime.toMillis(),
+              stopwatch.elapsed().toMillis());
     }
     return claimed.standby().epoch();
   }
