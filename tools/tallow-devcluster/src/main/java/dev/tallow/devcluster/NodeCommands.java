@@ -38,11 +38,11 @@ record NodeCommands(Installation installation, ClusterFiles files) {
     command.add(getMarker(files, node));
     command.add("@" + installation.home().resolve("config/jvm.options"));
     command.add("-Xmx" + files.spec().getHeap(role));
-    boolean usesG1 = role == Role.REGIONSERVER && files.spec().isG1Enabled();
+    boolean hasOwnHost = files.spec().isMultiHost();
+    boolean usesG1 = role == Role.REGIONSERVER && (hasOwnHost || files.spec().isG1Enabled());
     command.add(isTallow || usesG1 ? "-XX:InitialRAMPercentage=100" : "-Xms32m");
     command.add("-XX:+ExitOnOutOfMemoryError");
     command.add("-XX:-UsePerfData");
-    boolean hasOwnHost = files.spec().isMultiHost();
     if (usesG1) {
       command.addAll(List.of("-XX:+UseG1GC", "-XX:ParallelGCThreads=4"));
     } else if (isTallow || role == Role.REGIONSERVER || hasOwnHost) {
