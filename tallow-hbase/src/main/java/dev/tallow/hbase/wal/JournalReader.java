@@ -6,6 +6,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.DamagedRecordException;
 import dev.tallow.plugin.source.JournalFiles;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.LongStream;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.exceptions.DeserializationException;
@@ -77,10 +79,12 @@ final class JournalReader {
     }
     long last = Math.min(end.offset(), number + Math.min(maxBytes, MAX_FILES_PER_READ));
     long deadlineNanos = System.nanoTime() + MAX_READ_TIME.toNanos();
+    long first = number + 1;
+    List<Optional<List<JournalRecord>>> contents = prefetchFiles(first, last, end);
     while (number < last) {
       number++;
       long sequenceId = number << RECORD_INDEX_BITS;
-      Optional<List<JournalRecord>> file = findIntactFile(files, number);
+      Optional<List<JournalRecord>> file = contents.get((int) (number - first));
       List<JournalRecord> records = file.orElse(createMissingRecord(number));
       if (file.isEmpty()) {
         number = Math.min(end.offset(), findNextNumber(files, number) - 1);
@@ -103,6 +107,44 @@ final class JournalReader {
       }
     }
     return new Read(entries, new WalPosition(STREAM, number), number >= end.offset(), 0, losses);
+  }
+
+  /**
+   * Reads the files from {@code first} to {@code last} concurrently, and then caches the settings
+   * of the namespaces that they define. Every tenant waits for the journal, and one call at a time
+   * is slower than the master creates namespaces.
+   */
+  private List<Optional<List<JournalRecord>>> prefetchFiles(long first, long last, WalPosition end)
+      throws IOException {
+    if (first > last) {
+      return List.of();
+    }
+    JournalFiles files = cluster.control().getJournal();
+    List<Optional<List<JournalRecord>>> contents =
+        IoFutures.mapAll(
+            LongStream.rangeClosed(first, last).boxed().toList(),
+            number -> findIntactFile(files, number));
+    IoFutures.mapAll(
+        contents.stream()
+            .flatMap(content -> content.orElse(List.of()).stream())
+            .filter(record -> record.kind() == JournalRecord.Kind.DEFINE_NAMESPACE)
+            .filter(record -> !record.isOmitted())
+            .map(JournalRecord::tenant)
+            .distinct()
+            .toList(),
+        namespace -> getCurrentSettings(namespace, end));
+    return contents;
+  }
+
+  private NamespaceSettings getCurrentSettings(String namespace, WalPosition end)
+      throws IOException {
+    SettingsKey key = new SettingsKey(namespace, end);
+    NamespaceSettings current = settings.getIfPresent(key);
+    if (current == null) {
+      current = settingsReader.read(namespace);
+      settings.put(key, current);
+    }
+    return current;
   }
 
   private static Optional<List<JournalRecord>> findIntactFile(JournalFiles files, long number)
@@ -201,12 +243,7 @@ final class JournalReader {
           Bytes.toString(record.arguments().get(index)),
           Bytes.toString(record.arguments().get(index + 1)));
     }
-    SettingsKey key = new SettingsKey(record.tenant(), end);
-    NamespaceSettings current = settings.getIfPresent(key);
-    if (current == null) {
-      current = settingsReader.read(record.tenant());
-      settings.put(key, current);
-    }
+    NamespaceSettings current = getCurrentSettings(record.tenant(), end);
     // This read comes last, because the master saves the settings before it deletes them.
     return cluster
         .control()

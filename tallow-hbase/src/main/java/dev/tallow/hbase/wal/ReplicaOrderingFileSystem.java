@@ -5,10 +5,13 @@ import com.google.common.cache.CacheBuilder;
 import dev.tallow.hbase.store.DataNodeMonitor;
 import dev.tallow.hbase.store.HdfsClients;
 import dev.tallow.hbase.store.SuspectAvoidance;
+import dev.tallow.plugin.source.DataNodeClient;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -27,6 +30,8 @@ import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hadoop.security.UserGroupInformation;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -36,6 +41,9 @@ import org.slf4j.LoggerFactory;
 public final class ReplicaOrderingFileSystem extends FilterFileSystem {
   /** By default, the NameNode declares a silent DataNode dead after this time. */
   private static final Duration FAILURE_RETENTION = Duration.ofSeconds(630);
+
+  /** Longer than the interval of passes, so that a WAL's connection stays open between them. */
+  private static final int CONNECTION_IDLE_MILLIS = 3_000;
 
   private final OrderingClient client;
 
@@ -75,32 +83,30 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
     }
   }
 
-  /** A stream whose file had a block under construction when {@code blocks} were located. */
+  /**
+   * A file that had a block under construction when {@code blocks} were located.
+   *
+   * @param ticket lets all calls for that block's length share a connection
+   */
+  private record GrowingFile(
+      String path, int bufferSize, LocatedBlocks blocks, UserGroupInformation ticket) {}
+
   private static final class GrowingStream extends HdfsDataInputStream {
     private final OrderingClient client;
-    private final String path;
-    private final int bufferSize;
-    private final LocatedBlocks blocks;
+    private final GrowingFile file;
 
-    GrowingStream(
-        DFSInputStream input,
-        OrderingClient client,
-        String path,
-        int bufferSize,
-        LocatedBlocks blocks) {
-      super(input);
+    GrowingStream(InputStream input, OrderingClient client, GrowingFile file) {
+      super((DFSInputStream) input);
       this.client = client;
-      this.path = path;
-      this.bufferSize = bufferSize;
-      this.blocks = blocks;
+      this.file = file;
     }
 
     Optional<FSDataInputStream> tryReopen() {
       try {
-        return Optional.of(client.openStream(path, bufferSize, blocks));
+        return Optional.of(client.reopenStream(file));
       } catch (IOException e) {
         LoggerFactory.getLogger(GrowingStream.class)
-            .debug("Cannot reopen {} at its known replicas", path, e);
+            .debug("Cannot reopen {} at its known replicas", file.path(), e);
         return Optional.empty();
       }
     }
@@ -115,8 +121,11 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
     private final Cache<String, Long> failureTimes =
         CacheBuilder.newBuilder().expireAfterWrite(FAILURE_RETENTION).build();
 
+    private final Configuration configuration;
+
     OrderingClient(URI uri, Configuration configuration) throws IOException {
       super(uri, configuration);
+      this.configuration = configuration;
       SuspectAvoidance.install(this, configuration);
     }
 
@@ -125,21 +134,61 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
       if (blocks == null) {
         throw new FileNotFoundException(path);
       }
-      return openStream(path, bufferSize, blocks);
+      HdfsDataInputStream stream = openBlocks(path, bufferSize, blocks);
+      LocatedBlock last = blocks.getLastLocatedBlock();
+      // A file in an encryption zone has another stream, and is always opened at the NameNode.
+      if (blocks.isLastBlockComplete()
+          || last == null
+          || last.isStriped()
+          || !(stream.getWrappedStream() instanceof DFSInputStream)) {
+        return stream;
+      }
+      return new GrowingStream(
+          stream.getWrappedStream(),
+          this,
+          new GrowingFile(path, bufferSize, blocks, DataNodeClient.createTicket(last)));
     }
 
-    FSDataInputStream openStream(String path, int bufferSize, LocatedBlocks blocks)
+    FSDataInputStream reopenStream(GrowingFile file) throws IOException {
+      LocatedBlocks blocks = tryResolveLength(file).orElse(file.blocks());
+      return new GrowingStream(
+          openBlocks(file.path(), file.bufferSize(), blocks).getWrappedStream(), this, file);
+    }
+
+    /**
+     * Returns the only block of {@code file} as complete, with the visible length of its first
+     * replica. Otherwise Hadoop's stream asks for that length, with a new connection and two new
+     * threads, one of which spins.
+     */
+    private Optional<LocatedBlocks> tryResolveLength(GrowingFile file) {
+      LocatedBlock last = file.blocks().getLastLocatedBlock();
+      sortReplicas(last);
+      if (last.getStartOffset() > 0 || last.getLocations().length == 0) {
+        return Optional.empty();
+      }
+      DatanodeInfo node = last.getLocations()[0];
+      try (DataNodeClient replica =
+          new DataNodeClient(node, last, configuration, file.ticket(), CONNECTION_IDLE_MILLIS)) {
+        long length = replica.readVisibleLength();
+        if (length > 0) {
+          last.getBlock().setNumBytes(length);
+          return Optional.of(
+              new LocatedBlocks(
+                  length, true, new ArrayList<>(List.of(last)), last, true, null, null));
+        }
+      } catch (IOException e) {
+        if (!(e instanceof RemoteException)) {
+          recordFailure(node);
+        }
+      }
+      return Optional.empty();
+    }
+
+    private HdfsDataInputStream openBlocks(String path, int bufferSize, LocatedBlocks blocks)
         throws IOException {
       knownBlocks.set(blocks);
       try {
-        HdfsDataInputStream stream = openAndRecordFailure(path, bufferSize);
-        // A file in an encryption zone has another stream, and is always opened at the NameNode.
-        return !blocks.isLastBlockComplete()
-                && blocks.getLastLocatedBlock() != null
-                && !blocks.getLastLocatedBlock().isStriped()
-                && stream.getWrappedStream() instanceof DFSInputStream input
-            ? new GrowingStream(input, this, path, bufferSize, blocks)
-            : stream;
+        return openAndRecordFailure(path, bufferSize);
       } finally {
         knownBlocks.remove();
       }

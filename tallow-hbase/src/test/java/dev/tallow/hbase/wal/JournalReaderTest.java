@@ -15,8 +15,9 @@ import dev.tallow.source.capture.WalSource;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
@@ -78,7 +79,7 @@ class JournalReaderTest {
 
   @Test
   void settingsAreReadOncePerTenantAndSample() throws IOException {
-    List<String> reads = new ArrayList<>();
+    List<String> reads = new CopyOnWriteArrayList<>();
     JournalReader reader =
         new JournalReader(
             cluster,
@@ -90,11 +91,32 @@ class JournalReaderTest {
       appendRecord(JournalRecord.Kind.DEFINE_NAMESPACE, tenant);
     }
     assertThat(readJournal(reader).entries()).hasSize(4);
-    assertThat(reads).containsExactly("a", "b");
+    assertThat(reads).containsExactlyInAnyOrder("a", "b");
 
     appendRecord(JournalRecord.Kind.DEFINE_NAMESPACE, "a");
     reader.read(new WalPosition(JournalReader.STREAM, 4), getEnd(), Long.MAX_VALUE);
-    assertThat(reads).containsExactly("a", "b", "a");
+    assertThat(reads).containsExactlyInAnyOrder("a", "b", "a");
+  }
+
+  @Test
+  void settingsOfNewNamespacesAreReadConcurrently() throws IOException {
+    List<String> tenants = List.of("a", "b", "c");
+    for (String tenant : tenants) {
+      appendRecord(JournalRecord.Kind.DEFINE_NAMESPACE, tenant);
+    }
+    CountDownLatch startedReads = new CountDownLatch(tenants.size());
+
+    readJournal(
+        new JournalReader(
+            cluster,
+            namespace -> {
+              startedReads.countDown();
+              assertThat(Uninterruptibles.awaitUninterruptibly(startedReads, Duration.ofMinutes(2)))
+                  .isTrue();
+              return NamespaceSettings.DEFAULT;
+            }));
+
+    assertThat(startedReads.getCount()).isZero();
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.tallow.plugin.source;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.security.PrivilegedExceptionAction;
 import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
@@ -11,17 +13,40 @@ import org.apache.hadoop.hdfs.protocol.ClientDatanodeProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.ipc.RPC;
+import org.apache.hadoop.security.UserGroupInformation;
 
 /** Calls a DataNode with a block's token, as a reader of an open file does, and never retries. */
 public final class DataNodeClient implements Closeable {
   public static final int TIMEOUT_MILLIS = 2_000;
+
+  /**
+   * Hadoop's own proxy for a block has an idle time of 0, with which the connection's sender thread
+   * spins until the call returns. See journal/bug-datanode-calls-spin.md.
+   */
+  private static final int SINGLE_USE_IDLE_MILLIS = 20;
 
   private final ClientDatanodeProtocol proxy;
   private final LocatedBlock block;
 
   public DataNodeClient(DatanodeInfo node, LocatedBlock block, Configuration siteConfiguration)
       throws IOException {
+    this(node, block, siteConfiguration, createTicket(block), SINGLE_USE_IDLE_MILLIS);
+  }
+
+  /**
+   * Clients with the same {@code ticket} of {@link #createTicket} share a connection, which closes
+   * after {@code idleMillis} without a call.
+   */
+  public DataNodeClient(
+      DatanodeInfo node,
+      LocatedBlock block,
+      Configuration siteConfiguration,
+      UserGroupInformation ticket,
+      int idleMillis)
+      throws IOException {
     Configuration configuration = new Configuration(siteConfiguration);
+    configuration.setInt(
+        CommonConfigurationKeysPublic.IPC_CLIENT_CONNECTION_MAXIDLETIME_KEY, idleMillis);
     configuration.setInt(CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_KEY, 0);
     configuration.setInt(
         CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_KEY, 0);
@@ -30,9 +55,24 @@ public final class DataNodeClient implements Closeable {
             HdfsClientConfigKeys.DFS_CLIENT_USE_DN_HOSTNAME,
             HdfsClientConfigKeys.DFS_CLIENT_USE_DN_HOSTNAME_DEFAULT);
     this.block = block;
-    this.proxy =
-        DFSUtilClient.createClientDatanodeProtocolProxy(
-            node, configuration, TIMEOUT_MILLIS, usesHostname, block);
+    PrivilegedExceptionAction<ClientDatanodeProtocol> creation =
+        () ->
+            DFSUtilClient.createClientDatanodeProtocolProxy(
+                node, configuration, TIMEOUT_MILLIS, usesHostname);
+    try {
+      this.proxy = ticket.doAs(creation);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while creating a client of DataNode " + node);
+    }
+  }
+
+  /** Returns the identity that a DataNode expects with the token of {@code block}. */
+  public static UserGroupInformation createTicket(LocatedBlock block) {
+    UserGroupInformation ticket =
+        UserGroupInformation.createRemoteUser(block.getBlock().getLocalBlock().toString());
+    ticket.addToken(block.getBlockToken());
+    return ticket;
   }
 
   public long readUptimeMillis() throws IOException {

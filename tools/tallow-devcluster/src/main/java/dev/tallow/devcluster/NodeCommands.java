@@ -53,6 +53,11 @@ record NodeCommands(Installation installation, ClusterFiles files) {
     if (isTallow) {
       command.addAll(
           List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9"));
+      command.addAll(
+          List.of(
+              "-XX:+UseTransparentHugePages",
+              "-XX:-UseAdaptiveSizePolicyFootprintGoal",
+              "-XX:MetaspaceSize=256m"));
     }
     if (files.spec().isC2Disabled()
         || (!hasOwnHost && List.of(Role.ZOOKEEPER, Role.ZKFC, Role.MASTER).contains(role))) {
