@@ -1,4 +1,5 @@
 package dev.tallow.operations.status;
+import java.util.regex.Pattern;
 
 import dev.tallow.common.config.Units;
 import java.time.Duration;
@@ -28,6 +29,11 @@ public final class Times {
           .toFormatter(Locale.ROOT)
           .withResolverStyle(ResolverStyle.STRICT);
 
+  private static final Pattern EPOCH_MILLIS = Pattern.compile("\\d{12,14}");
+  private static final Pattern NOW_PREFIX = Pattern.compile("(?i)^now\\s*");
+  private static final Pattern DATE_BEFORE_SPACE = Pattern.compile("^([-\\d]+) ");
+  private static final Pattern UTC_SUFFIX = Pattern.compile("(?i)(UTC|GMT)$");
+
   private Times() {}
 
   public static String formatTime(Instant time) {
@@ -56,11 +62,11 @@ public final class Times {
    */
   public static Instant parseTime(String input, Instant now) {
     String text = input.strip();
-    if (text.matches("\\d{12,14}")) {
+    if (EPOCH_MILLIS.matcher(text).matches()) {
       return Instant.ofEpochMilli(Long.parseLong(text));
     }
     Instant nowMillis = Instant.ofEpochMilli(now.toEpochMilli());
-    String offset = text.replaceFirst("(?i)^now\\s*", "");
+    String offset = NOW_PREFIX.matcher(text).replaceFirst("");
     if (offset.isEmpty() && !text.isEmpty()) {
       return nowMillis;
     }
@@ -70,7 +76,7 @@ public final class Times {
     }
     try {
       String normalized =
-          text.replaceFirst("^([-\\d]+) ", "$1T").replaceFirst("(?i)(UTC|GMT)$", "Z");
+          UTC_SUFFIX.matcher(DATE_BEFORE_SPACE.matcher(text).replaceFirst("$1T")).replaceFirst("Z");
       return Instant.ofEpochMilli(
           OffsetDateTime.parse(normalized, INPUT_FORMAT).toInstant().toEpochMilli());
     } catch (DateTimeParseException | ArithmeticException e) {
