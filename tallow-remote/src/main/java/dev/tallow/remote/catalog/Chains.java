@@ -103,6 +103,9 @@ public final class Chains {
     CatalogState state =
         catalog.withEntries(
             condenseLog(catalog.log()), catalog.backups().stream().filter(Backup::isFull).toList());
+    CatalogState tableFulls =
+        state.withEntries(
+            state.log(), state.backups().stream().filter(Backup::isUsableTableFull).toList());
     List<Chain> chains = new ArrayList<>();
     for (Backup backup : state.backups()) {
       Backup.Full full = backup.full();
@@ -112,7 +115,7 @@ public final class Chains {
         long end =
             Math.min(findContiguousEnd(state, logFrom), Suspects.findProvenEnd(state, backup));
         if (end >= oldestCut) {
-          List<TableGap> gaps = TableGap.listGaps(state, backup, end);
+          List<TableGap> gaps = TableGap.listGaps(tableFulls, backup, end);
           chains.add(
               new Chain(
                   backup,
