@@ -3,6 +3,7 @@ package dev.tallow.common.crypto;
 import dev.tallow.common.log.ObjectCommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.OverlappingStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -12,7 +13,7 @@ import java.util.regex.Pattern;
 /**
  * Encrypts the objects under {@code tenants/ID/} with that tenant's key, and the rest with one key.
  */
-public final class EncryptedObjectStore implements ObjectStore {
+public final class EncryptedObjectStore implements OverlappingStore {
   private static final Pattern TENANT_OBJECT = Pattern.compile("tenants/([^/]+)/.+");
 
   private final ObjectStore store;
@@ -25,11 +26,15 @@ public final class EncryptedObjectStore implements ObjectStore {
 
   @Override
   public boolean create(String name, byte[] content) throws IOException {
+    return store.create(name, encryptNewObject(name, content));
+  }
+
+  private byte[] encryptNewObject(String name, byte[] content) throws IOException {
     if (ObjectCommitLog.isFirstCommit(name)) {
       // The repository may have been emptied. A later commit follows one that the key has read.
       keys.invalidateKey(getScope(name));
     }
-    return store.create(name, encrypt(name, content));
+    return encrypt(name, content);
   }
 
   @Override
@@ -40,6 +45,13 @@ public final class EncryptedObjectStore implements ObjectStore {
   @Override
   public void replaceDurably(String name, byte[] content) throws IOException {
     store.replaceDurably(name, encrypt(name, content));
+  }
+
+  @Override
+  public boolean createAfter(Prerequisite prerequisite, String name, byte[] content)
+      throws IOException {
+    return OverlappingStore.createInOrder(
+        store, prerequisite, name, encryptNewObject(name, content));
   }
 
   @Override

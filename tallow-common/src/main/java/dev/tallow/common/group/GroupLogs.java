@@ -248,9 +248,13 @@ public final class GroupLogs {
 
   PackBuilder.Built storePack(String log, PackBuilder builder, Pack.Kind kind, long number)
       throws IOException {
-    PackBuilder.Built built = builder.build(storage.documents(), kind, number, drawId());
+    PackBuilder.Built built = buildPack(builder, kind, number);
     packs.storePack(log, built);
     return built;
+  }
+
+  PackBuilder.Built buildPack(PackBuilder builder, Pack.Kind kind, long number) {
+    return builder.build(storage.documents(), kind, number, drawId());
   }
 
   FrameEncryption openCipher(TenantId tenant) throws IOException {

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.OverlappingStore;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -84,15 +85,25 @@ public final class GroupWriter {
       logs.markActive(log);
     }
     GroupState state =
-        commitChanges(stored -> isFenced(stored) ? List.of() : decision.apply(stored));
+        commitChanges(null, stored -> isFenced(stored) ? List.of() : decision.apply(stored));
     opened = true;
     return state;
   }
 
-  private GroupState commitChanges(Function<GroupState, List<GroupChange>> decision)
+  /** Stores {@code pack} before the commit takes effect. */
+  private GroupState commitChanges(
+      PackBuilder.@Nullable Built pack, Function<GroupState, List<GroupChange>> decision)
       throws IOException {
     try {
-      return logs.openLog(log).commit(decision).state();
+      if (pack == null) {
+        return logs.openLog(log).commit(decision).state();
+      }
+      OverlappingStore.Prerequisite packWrite =
+          () -> {
+            logs.getPacks().storePack(log, pack);
+            uncheckedPack = pack;
+          };
+      return logs.openLog(log).commitAfter(packWrite, decision).state();
     } catch (CorruptObjectException e) {
       corrupt = true;
       throw e;
@@ -304,11 +315,12 @@ public final class GroupWriter {
         additions.put(id, new Addition(frame, end, summary));
       }
     }
-    uncheckedPack =
-        builder.isEmpty() ? null : logs.storePack(log, builder, Pack.Kind.SHARED, base.sequence());
-    Pack pack = uncheckedPack == null ? null : uncheckedPack.pack();
+    PackBuilder.Built built =
+        builder.isEmpty() ? null : logs.buildPack(builder, Pack.Kind.SHARED, base.sequence());
+    Pack pack = built == null ? null : built.pack();
     GroupState committed =
         commitChanges(
+            built,
             state -> {
               List<GroupChange> changes = new ArrayList<>();
               // With a later sequence, the collector may have deleted the pack.

@@ -5,6 +5,8 @@ import dev.tallow.common.log.ObjectCommitLog.Commit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 
 /**
  * The confirmed commits that a process has applied since a log's newest checkpoint, from which it
@@ -29,6 +31,18 @@ final class LogHistory<S, C> {
       commits.removeIf(commit -> commit.version() <= floor);
     }
     commits.addAll(added);
+  }
+
+  static void warnIfRolledBack(
+      String directory, @Nullable Checkpoint<?> previous, Checkpoint<?> head) {
+    if (previous != null && head.version() < previous.version()) {
+      LoggerFactory.getLogger(ObjectCommitLog.class)
+          .warn(
+              "commit log {} went back from version {} to {}; continuing from the stored state",
+              directory,
+              previous.version(),
+              head.version());
+    }
   }
 
   void reset(Checkpoint<S> newBase) {

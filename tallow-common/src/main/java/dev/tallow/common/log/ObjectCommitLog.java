@@ -5,6 +5,7 @@ import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CommitLog.StateMachine;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.OverlappingStore;
 import dev.tallow.common.store.UnknownOutcomeException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -128,7 +129,14 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   }
 
   @Override
-  public synchronized Versioned<S> commit(Function<S, List<C>> decision) throws IOException {
+  public Versioned<S> commit(Function<S, List<C>> decision) throws IOException {
+    return commitAfter(null, decision);
+  }
+
+  @Override
+  public synchronized Versioned<S> commitAfter(
+      OverlappingStore.@Nullable Prerequisite prerequisite, Function<S, List<C>> decision)
+      throws IOException {
     Checkpoint<S> head = cached;
     List<C> changes = head == null ? List.of() : decideWithoutListing(head, decision);
     if (head == null || changes.isEmpty()) {
@@ -151,7 +159,11 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       Checkpoint<S> next = applyCommit(head, decoded);
       boolean created;
       try {
-        created = store.create(name, content);
+        created =
+            prerequisite == null
+                ? store.create(name, content)
+                : OverlappingStore.createInOrder(store, prerequisite, name, content);
+        prerequisite = null;
         if (created) {
           if (confirmCommit(new Replay<>(head, List.of(decoded), next), content)) {
             return next.toVersioned();
@@ -284,7 +296,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       }
       LogListing later = readListing();
       if (replay != null && later.getFloor() == listing.getFloor()) {
-        warnIfRolledBack(replay.head());
+        LogHistory.warnIfRolledBack(directory, cached, replay.head());
         updateCache(replay, listing);
         return replay.head();
       }
@@ -452,17 +464,6 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       recentIds.remove(0);
     }
     return new Checkpoint<>(commit.version(), recentIds, state, commit.id());
-  }
-
-  private void warnIfRolledBack(Checkpoint<S> head) {
-    Checkpoint<S> previous = cached;
-    if (previous != null && head.version() < previous.version()) {
-      LOG.warn(
-          "commit log {} went back from version {} to {}; continuing from the stored state",
-          directory,
-          previous.version(),
-          head.version());
-    }
   }
 
   private void updateCache(Replay<S, C> replay, LogListing listing) {

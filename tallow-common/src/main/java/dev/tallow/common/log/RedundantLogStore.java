@@ -5,6 +5,7 @@ import com.google.common.primitives.Bytes;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.FactStore;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.OverlappingStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -20,7 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>This belongs below encryption, where damage to one copy cannot fail the other's
  * authentication. Listings report the stored size.
  */
-public final class RedundantLogStore implements ObjectStore {
+public final class RedundantLogStore implements OverlappingStore {
   private static final Logger LOG = LoggerFactory.getLogger(RedundantLogStore.class);
 
   private final ObjectStore store;
@@ -42,6 +43,12 @@ public final class RedundantLogStore implements ObjectStore {
   @Override
   public void replaceDurably(String name, byte[] content) throws IOException {
     store.replaceDurably(name, encode(name, content));
+  }
+
+  @Override
+  public boolean createAfter(Prerequisite prerequisite, String name, byte[] content)
+      throws IOException {
+    return OverlappingStore.createInOrder(store, prerequisite, name, encode(name, content));
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tallow.common.objectstore;
 
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.OverlappingStore;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.regex.Pattern;
  * Stores a path component that a file system refuses as nested directories. A namespace's name
  * alone may reach the limit, and a tenant's id is longer.
  */
-public final class LongNameStore implements ObjectStore {
+public final class LongNameStore implements OverlappingStore {
   private static final int MAX_COMPONENT_BYTES = 255;
 
   /** A character has at most 4 bytes, so only such a component can exceed the limit. */
@@ -32,6 +33,12 @@ public final class LongNameStore implements ObjectStore {
   @Override
   public boolean create(String name, byte[] content) throws IOException {
     return delegate.create(encodeName(name), content);
+  }
+
+  @Override
+  public boolean createAfter(Prerequisite prerequisite, String name, byte[] content)
+      throws IOException {
+    return OverlappingStore.createInOrder(delegate, prerequisite, encodeName(name), content);
   }
 
   @Override

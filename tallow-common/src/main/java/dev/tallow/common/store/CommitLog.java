@@ -39,6 +39,17 @@ public interface CommitLog<S, C> {
   Versioned<S> commit(Function<S, List<C>> decision) throws IOException;
 
   /**
+   * As {@link #commit}, which takes effect only after {@code prerequisite}. That runs at most once,
+   * and need not run if nothing is committed. See {@link OverlappingStore#createAfter}.
+   */
+  default Versioned<S> commitAfter(
+      OverlappingStore.Prerequisite prerequisite, Function<S, List<C>> decision)
+      throws IOException {
+    prerequisite.run();
+    return commit(decision);
+  }
+
+  /**
    * Writes the checkpoint that {@link StateMachine#isCommittedOften} defers. It delays no commit.
    */
   default void checkpointIfDue() throws IOException {}

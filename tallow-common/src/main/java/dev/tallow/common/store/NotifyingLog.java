@@ -96,12 +96,25 @@ final class NotifyingLog<S, C> implements CommitLog<S, C> {
 
   @Override
   public Versioned<S> commit(Function<S, List<C>> decision) throws IOException {
+    return commitAndNotify(log::commit, decision);
+  }
+
+  @Override
+  public Versioned<S> commitAfter(
+      OverlappingStore.Prerequisite prerequisite, Function<S, List<C>> decision)
+      throws IOException {
+    return commitAndNotify(observed -> log.commitAfter(prerequisite, observed), decision);
+  }
+
+  private Versioned<S> commitAndNotify(
+      IoFutures.Mapper<Function<S, List<C>>, Versioned<S>> committer, Function<S, List<C>> decision)
+      throws IOException {
     long sequence = notifications.getSequence();
     AtomicBoolean changed = new AtomicBoolean();
     Versioned<S> result;
     try {
       result =
-          log.commit(
+          committer.apply(
               state -> {
                 List<C> changes = decision.apply(state);
                 changed.set(!changes.isEmpty());

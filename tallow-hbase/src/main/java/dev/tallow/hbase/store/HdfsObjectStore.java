@@ -3,7 +3,10 @@ package dev.tallow.hbase.store;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tallow.common.objectstore.StagedObjectStore;
+import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.store.OverlappingStore;
 import dev.tallow.common.store.UnreadableObjectException;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
@@ -13,6 +16,9 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -29,7 +35,7 @@ import org.apache.hadoop.io.IOUtils;
 import org.apache.hadoop.ipc.RemoteException;
 
 /** Objects as HDFS files. A create takes four NameNode calls, and a read or a listing one. */
-final class HdfsObjectStore extends StagedObjectStore {
+final class HdfsObjectStore extends StagedObjectStore implements OverlappingStore {
   private static final String MIN_BLOCK_SIZE_KEY = "dfs.namenode.fs-limits.min-block-size";
 
   /** The default of {@link #MIN_BLOCK_SIZE_KEY}, whose value only the NameNode knows. */
@@ -39,6 +45,11 @@ final class HdfsObjectStore extends StagedObjectStore {
 
   /** The spool holds every tenant's cells unencrypted, and by default all users may read a file. */
   private static final FsPermission PERMISSION = FsPermission.valueOf("-rw-rw----");
+
+  /** Has a thread for each running {@link #createAfter}; idle threads exit. */
+  private static final Executor STAGING_EXECUTOR =
+      Executors.newCachedThreadPool(
+          new ThreadFactoryBuilder().setDaemon(true).setNameFormat("hdfs-staging-%d").build());
 
   private final DistributedFileSystem fileSystem;
   private final Path root;
@@ -64,7 +75,20 @@ final class HdfsObjectStore extends StagedObjectStore {
   @Override
   public boolean create(String name, byte[] content) throws IOException {
     Path target = resolve(name);
-    Path staged = stage(content, getSyncFlags());
+    return publishIfAbsent(stage(content, getSyncFlags()), target);
+  }
+
+  /** If {@code prerequisite} fails, the staged file is left to the periodic cleanup. */
+  @Override
+  public boolean createAfter(Prerequisite prerequisite, String name, byte[] content)
+      throws IOException {
+    Path target = resolve(name);
+    Future<Path> staged = IoFutures.call(() -> stage(content, getSyncFlags()), STAGING_EXECUTOR);
+    prerequisite.run();
+    return publishIfAbsent(IoFutures.getResult(staged), target);
+  }
+
+  private boolean publishIfAbsent(Path staged, Path target) throws IOException {
     try {
       publish(staged, target, Options.Rename.NONE);
       return true;

@@ -1,5 +1,4 @@
 package dev.tallow.operations.status;
-import java.util.regex.Pattern;
 
 import dev.tallow.common.config.Units;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.DateTimeParseException;
 import java.time.format.ResolverStyle;
 import java.util.Locale;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Times and durations as operators read and write them. */

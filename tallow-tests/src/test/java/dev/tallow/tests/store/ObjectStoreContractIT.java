@@ -26,6 +26,7 @@ import dev.tallow.common.objectstore.S3ObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.OverlappingStore;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.store.StoreProbe;
 import dev.tallow.common.store.UnreadableObjectException;
@@ -161,6 +162,30 @@ class ObjectStoreContractIT {
     }
     assertThat(store.list("log")).extracting(ObjectStore.Entry::name).containsExactly("kept");
     assertThat(store.list(".staging")).isEmpty();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void objectAppearsOnlyAfterItsPrerequisite(StoreType type) throws IOException {
+    ObjectStore store = openStore(type);
+    OverlappingStore.Prerequisite failure =
+        () -> {
+          throw new IOException("no pack");
+        };
+    OverlappingStore.Prerequisite packWrite =
+        () -> {
+          store.createUnique("packs/1", new byte[] {1});
+          assertThat(store.list("log")).isEmpty();
+        };
+
+    assertThatThrownBy(
+            () -> OverlappingStore.createInOrder(store, failure, "log/1", new byte[] {2}))
+        .hasMessage("no pack");
+    assertThat(OverlappingStore.createInOrder(store, packWrite, "log/1", new byte[] {3})).isTrue();
+    assertThat(OverlappingStore.createInOrder(store, () -> {}, "log/1", new byte[] {4})).isFalse();
+
+    assertThat(store.read("packs/1")).containsExactly(1);
+    assertThat(store.read("log/1")).containsExactly(3);
   }
 
   private static boolean create(ObjectStore store, String name, int writer) {
