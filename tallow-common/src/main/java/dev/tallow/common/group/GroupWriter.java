@@ -134,8 +134,8 @@ public final class GroupWriter {
   }
 
   /**
-   * Adds the part of {@code frame} after the tail's end to the next commit. It replaces an idle
-   * frame that waits. A failed result means that the outcome is unknown.
+   * Adds the part of {@code frame} after the tail's end to the next commit. It replaces a waiting
+   * frame that is idle, or has overtaken it. A failed result means that the outcome is unknown.
    */
   public CompletableFuture<FrameReceipt> submitFrame(TenantId tenant, LogFrame frame) {
     AttachedTail tail = tails.get(tenant);
@@ -146,7 +146,8 @@ public final class GroupWriter {
         new FrameRequest(tenant, tail, frame, round.get(), new CompletableFuture<>());
     FrameRequest waiting = frames.putIfAbsent(tail.id(), request);
     if (waiting != null) {
-      if (!waiting.frame().isIdle()
+      boolean isOvertaken = waiting.frame().getFrom() >= frame.getTo();
+      if (!(waiting.frame().isIdle() || isOvertaken)
           || frame.isIdle()
           || !frames.replace(tail.id(), waiting, request)) {
         return CompletableFuture.completedFuture(FrameReceipt.BUSY);

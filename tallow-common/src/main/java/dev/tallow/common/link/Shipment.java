@@ -48,4 +48,8 @@ public record Shipment(
   public long getUploadBytes() {
     return uploads.stream().mapToLong(ObjectRef::size).sum();
   }
+
+  public boolean hasMasterStart() {
+    return segments.stream().anyMatch(segment -> !segment.listMasterStarts().isEmpty());
+  }
 }

@@ -59,6 +59,7 @@ public final class FrameReceiver {
   /** The tenants whose catalog an attachment has read, so that their record costs no storage. */
   private final Set<TenantId> loadedTenants = ConcurrentHashMap.newKeySet();
 
+  private final FrameChains chains = new FrameChains();
   private final CommitPacer pacer = new CommitPacer();
   private volatile Session session;
   private volatile Runnable wakeUp = this::commitAtOnce;
@@ -146,7 +147,7 @@ public final class FrameReceiver {
       return CompletableFuture.completedFuture(FrameReceipt.DETACHED);
     }
     if (current.writer().checkAttachment(tenant)) {
-      return submitFrame(current, site, tenant, frame);
+      return chains.submitInOrder(tenant, frame, () -> submitFrame(current, site, tenant, frame));
     }
     // An attachment would take the tail from the server that receives the primary's log.
     if (loadedTenants.contains(tenant)

@@ -1,5 +1,6 @@
 package dev.tallow.remote.receive;
 
+import java.util.concurrent.CompletableFuture;
 import static dev.tallow.remote.catalog.RepositoryFixture.TABLE;
 import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -183,6 +184,39 @@ class FrameReceiverTest {
     assertThatThrownBy(() -> readWrites(state, 0, 10)).hasMessageContaining("cannot be read");
     openOtherServer().open(TENANT).foldFrames();
     assertThatThrownBy(() -> readWrites(state, 0, 10)).hasMessageContaining("cannot be read");
+  }
+
+  /** Submits frames of one write each, starting at {@code starts}, before any commit. */
+  private List<FrameReceipt.Status> sendBeforeCommit(long... starts) throws IOException {
+    FrameReceiver frames =
+        new FrameReceiver(fixture.repository, "server", name -> true, fixture.clock, Runnable::run);
+    frames.receiveFrames(Map.of(TENANT, createFrame(0, 10, List.of(10L)))).join();
+    frames.setWakeUp(() -> {});
+    List<CompletableFuture<Map<TenantId, FrameReceipt>>> receipts = new ArrayList<>();
+    for (long from : starts) {
+      receipts.add(
+          frames.receiveFrames(Map.of(TENANT, createFrame(from, from + 10, List.of(from + 10)))));
+    }
+    while (frames.commitIfDue().isPresent()) {
+      fixture.time.addAndGet(100);
+    }
+    assertThat(receipts).allMatch(CompletableFuture::isDone);
+    return receipts.stream().map(receipt -> receipt.join().get(TENANT).status()).toList();
+  }
+
+  @Test
+  void oneSuccessorWaitsForTheCommitOfItsPredecessor() throws IOException {
+    assertThat(sendBeforeCommit(10, 20, 30))
+        .containsExactly(
+            FrameReceipt.Status.DURABLE, FrameReceipt.Status.DURABLE, FrameReceipt.Status.BUSY);
+    assertThat(foldAndListWrites()).containsExactly(10L, 20L, 30L);
+  }
+
+  @Test
+  void frameReplacesTheSuccessorThatOvertookIt() throws IOException {
+    assertThat(sendBeforeCommit(20, 10))
+        .containsExactly(FrameReceipt.Status.BUSY, FrameReceipt.Status.DURABLE);
+    assertThat(foldAndListWrites()).containsExactly(10L, 20L);
   }
 
   @Test

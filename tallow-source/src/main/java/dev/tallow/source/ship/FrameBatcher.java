@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -56,13 +55,19 @@ final class FrameBatcher {
   void sendFrames() {
     Map<TenantId, Pending> unsent = new TreeMap<>();
     for (Pending pending = submitted.poll(); pending != null; pending = submitted.poll()) {
-      // A tenant that left this agent and returned can have two frames.
-      Optional.ofNullable(unsent.put(pending.tenant(), pending))
-          .ifPresent(replaced -> replaced.receipt().complete(FrameReceipt.BUSY));
+      // A request has at most one frame of a tenant.
+      if (unsent.containsKey(pending.tenant())) {
+        sendRequests(unsent);
+        unsent = new TreeMap<>();
+      }
+      unsent.put(pending.tenant(), pending);
     }
-    if (unsent.isEmpty()) {
-      return;
+    if (!unsent.isEmpty()) {
+      sendRequests(unsent);
     }
+  }
+
+  private void sendRequests(Map<TenantId, Pending> unsent) {
     long maxBytes = Math.min(MAX_REQUEST_BYTES, priorities.getLinkRate() / MIN_REQUESTS_PER_SECOND);
     List<TenantId> ranked =
         unsent.values().stream()

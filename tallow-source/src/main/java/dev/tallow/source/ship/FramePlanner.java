@@ -1,5 +1,6 @@
 package dev.tallow.source.ship;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.link.Shipment;
 import dev.tallow.common.model.ObjectRef;
@@ -33,10 +34,21 @@ final class FramePlanner {
 
   private static final int MAX_REFUSAL_SHIFT = 6;
 
+  /** A server holds one frame for its next commit, and one successor. */
+  private static final int MAX_IN_FLIGHT_COUNT = 2;
+
   /** The number of appending shipments that must precede the next frame. */
   private int requiredShipmentCount;
 
   private int refusalCount;
+
+  private int inFlightCount;
+
+  /** Whether the last frame that ended was durable. */
+  private boolean isAccepted;
+
+  /** The newest frame in flight, while another may follow it before its receipt. */
+  private @Nullable Shipment openFrame;
 
   /**
    * Returns all of {@code queue}, if it may be a frame. The recovery point advances only at a
@@ -76,6 +88,39 @@ final class FramePlanner {
     return segments.isEmpty()
         ? null
         : new Shipment(queue.get(0).tenant(), segments.get(0).from(), parts, segments);
+  }
+
+  /** Returns the frame that continues those in flight, if it need not wait for their receipts. */
+  @Nullable Shipment findSuccessor(List<SpoolState.Queued> queue, long maxJoinedBytes) {
+    Shipment previous = openFrame;
+    if (previous == null
+        || inFlightCount >= MAX_IN_FLIGHT_COUNT
+        || queue.size() > BufferedSpool.MAX_LIVE_SEGMENT_COUNT
+        || !queue.stream().allMatch(queued -> queued.tenant().equals(previous.tenant()))) {
+      return null;
+    }
+    long from = Iterables.getLast(previous.segments()).to();
+    return findFrame(
+        queue.stream().dropWhile(queued -> queued.segment().from() != from).toList(),
+        maxJoinedBytes);
+  }
+
+  boolean hasFrameInFlight() {
+    return inFlightCount > 0;
+  }
+
+  /** A master's start can reveal a rollback of the source, so no later log may overtake it. */
+  void recordFrameStart(Shipment frame) {
+    inFlightCount++;
+    openFrame = isAccepted && !frame.hasMasterStart() ? frame : null;
+  }
+
+  void recordFrameEnd(boolean isDurable) {
+    inFlightCount--;
+    isAccepted = isDurable;
+    if (!isDurable || inFlightCount == 0) {
+      openFrame = null;
+    }
   }
 
   /** Returns the bytes that count against a frame's limit. */

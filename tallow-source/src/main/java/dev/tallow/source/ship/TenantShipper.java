@@ -79,7 +79,6 @@ final class TenantShipper {
   private long idleTo;
   private long heldBytes;
   private int shipmentCount;
-  private boolean hasFrameInFlight;
   private long lastWriteTime;
   private int failureCount;
   private long retryTime;
@@ -96,7 +95,8 @@ final class TenantShipper {
     private static final long serialVersionUID = 1L;
   }
 
-  private record Claim(Shipment shipment, boolean isFrame) {}
+  /** {@code isSuccessor} is whether a frame starts while an earlier one is in flight. */
+  private record Claim(Shipment shipment, boolean isFrame, boolean isSuccessor) {}
 
   TenantShipper(
       String name,
@@ -203,7 +203,7 @@ final class TenantShipper {
         .thenCompose(
             contents ->
                 claim.isFrame()
-                    ? sendFrame(shipment, contents)
+                    ? sendFrame(claim, contents)
                     : transport.sendShipment(shipment, joinParts(contents)))
         .thenCompose(receipt -> release(shipment, receipt))
         .whenComplete(
@@ -213,7 +213,7 @@ final class TenantShipper {
                     claim.isFrame() ? LogStage.AGE_AT_RECEIPT : LogStage.AGE_AT_SEGMENT_RECEIPT,
                     shipment);
               }
-              recordEnd(shipment, receipt, failure);
+              recordEnd(claim, receipt, failure);
               shipmentListener.run();
             });
     return true;
@@ -226,22 +226,24 @@ final class TenantShipper {
     }
   }
 
-  private CompletableFuture<Shipment.Receipt> sendFrame(Shipment shipment, List<byte[]> contents) {
+  private CompletableFuture<Shipment.Receipt> sendFrame(Claim claim, List<byte[]> contents) {
+    Shipment shipment = claim.shipment();
     recordAge(LogStage.AGE_AT_SEND, shipment);
     return FramePlanner.encodeFrame(shipment, contents)
         .map(frame -> frames.submitFrame(shipment.tenant(), frame))
         .orElseGet(() -> CompletableFuture.completedFuture(FrameReceipt.DETACHED))
-        .thenCompose(receipt -> IoFutures.call(() -> convertReceipt(receipt), Runnable::run));
+        .thenCompose(receipt -> IoFutures.call(() -> convertReceipt(claim, receipt), Runnable::run));
   }
 
-  /** A refusal confirms nothing. The range follows as a shipment, which the catalog examines. */
-  private synchronized Shipment.Receipt convertReceipt(FrameReceipt receipt) throws RetryException {
-    if (receipt.status() == FrameReceipt.Status.BUSY) {
-      throw new RetryException();
-    }
+  /** A refusal confirms nothing. The range follows as a shipment, which the catalog examines.
+ A successor may only have lacked its predecessor, so it is sent again. */
+  private synchronized Shipment.Receipt convertReceipt(Claim claim, FrameReceipt receipt) throws RetryException {
     if (receipt.status() == FrameReceipt.Status.DURABLE) {
       framePlanner.recordAcceptance();
       return new Shipment.Receipt(receipt.logEnd(), false);
+    }
+    if (receipt.status() == FrameReceipt.Status.BUSY || claim.isSuccessor()) {
+      throw new RetryException();
     }
     framePlanner.recordRefusal();
     return new Shipment.Receipt(0, true);
@@ -249,7 +251,6 @@ final class TenantShipper {
 
   private synchronized @Nullable Claim claimShipment(boolean mayUpload) {
     if (state.isPaused()
-        || hasFrameInFlight
         || clock.millis() < retryTime
         || shipmentCount >= (failureCount > 0 ? 1 : MAX_SHIPMENT_COUNT)) {
       return null;
@@ -258,25 +259,33 @@ final class TenantShipper {
     if (state.releasedTo() < unreadableFrom) {
       queue = queue.stream().takeWhile(queued -> queued.segment().from() < unreadableFrom).toList();
     }
-    Shipment frame =
-        shipmentCount == 0
-                && failureCount < MAX_FRAME_FAILURE_COUNT
-                && planner.getStoredBytes() == 0
-            ? framePlanner.findFrame(queue, priorities.getLinkRate())
-            : null;
-    Shipment shipment = frame != null ? frame : planner.findNext(queue);
+    boolean isSuccessor = framePlanner.hasFrameInFlight();
+    Shipment frame = findFrame(queue);
+    Shipment shipment = frame != null || isSuccessor ? frame : planner.findNext(queue);
     if (shipment == null || !(mayUpload || shipment.uploads().isEmpty())) {
       return null;
     }
-    hasFrameInFlight = frame != null;
-    if (!hasFrameInFlight) {
+    if (frame != null) {
+      framePlanner.recordFrameStart(frame);
+    } else {
       framePlanner.recordShipment(shipment);
     }
     planner.recordStart(shipment);
     spool.reportShipping(planner.findShippingEnd(state.queue()));
     shipmentCount++;
     heldBytes += shipment.getUploadBytes();
-    return new Claim(shipment, hasFrameInFlight);
+    return new Claim(shipment, frame != null, isSuccessor);
+  }
+
+  private @Nullable Shipment findFrame(List<SpoolState.Queued> queue) {
+    if (framePlanner.hasFrameInFlight()) {
+      return framePlanner.findSuccessor(queue, priorities.getLinkRate());
+    }
+    return shipmentCount == 0
+            && failureCount < MAX_FRAME_FAILURE_COUNT
+            && planner.getStoredBytes() == 0
+        ? framePlanner.findFrame(queue, priorities.getLinkRate())
+        : null;
   }
 
   private List<byte[]> readParts(Shipment shipment) throws IOException {
@@ -351,7 +360,7 @@ final class TenantShipper {
           if (receipt.logEnd() >= shipment.segments().get(0).to()) {
             spool.release(shipment.tenant(), findReleaseTime(shipment, receipt));
             if (receipt.dropped()
-                && hasMasterStart(shipment)
+                && shipment.hasMasterStart()
                 && shipment.tenant().equals(spool.getState().tenant())) {
               // A rollback of the source undid the drop. An idle namespace ships nothing further.
               spool.endTenant(shipment.tenant());
@@ -371,10 +380,6 @@ final class TenantShipper {
           return receipt;
         },
         executor);
-  }
-
-  private static boolean hasMasterStart(Shipment shipment) {
-    return shipment.segments().stream().anyMatch(segment -> !segment.listMasterStarts().isEmpty());
   }
 
   /**
@@ -397,9 +402,12 @@ final class TenantShipper {
   }
 
   private synchronized void recordEnd(
-      Shipment shipment, Shipment.@Nullable Receipt receipt, @Nullable Throwable failure) {
+      Claim claim, Shipment.@Nullable Receipt receipt, @Nullable Throwable failure) {
+    Shipment shipment = claim.shipment();
     shipmentCount--;
-    hasFrameInFlight = false;
+    if (claim.isFrame()) {
+      framePlanner.recordFrameEnd(receipt != null && !receipt.partsMissing());
+    }
     heldBytes -= shipment.getUploadBytes();
     planner.recordEnd(shipment, receipt);
     if (!shipment.segments().isEmpty()) {

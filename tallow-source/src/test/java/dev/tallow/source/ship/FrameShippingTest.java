@@ -154,7 +154,7 @@ class FrameShippingTest {
   }
 
   @Test
-  void tenantHasOneFrameInFlightAndItsNextHasAllLaterSegments() throws IOException {
+  void tenantsFirstFrameIsAloneInFlightAndItsNextHasAllLaterSegments() throws IOException {
     TenantSpool queue = registerTenants(1).get(0);
     Segment first = sealSegment(queue, 100);
     shipper.runOnce();
@@ -175,6 +175,68 @@ class FrameShippingTest {
     assertThat(joined.operations()).hasSize(1);
     assertThat(queue.getState().releasedTo()).isEqualTo(last.to());
     assertThat(queue.isFrameDue(time.get() + 750)).isTrue();
+  }
+
+  /** Returns a tenant whose first frame, in request 0, was durable. */
+  private TenantSpool registerAcceptedTenant() throws IOException {
+    TenantSpool queue = registerTenants(1).get(0);
+    sendSegment(queue);
+    transport.answerFrames(0, FrameReceipt.Status.DURABLE);
+    return queue;
+  }
+
+  private Segment sendSegment(TenantSpool queue, Operation... operations) throws IOException {
+    Segment segment = sealSegment(queue, 100, operations);
+    shipper.runOnce();
+    return segment;
+  }
+
+  @Test
+  void oneFrameFollowsAnotherBeforeItsReceipt() throws IOException {
+    TenantSpool queue = registerAcceptedTenant();
+    Segment first = sendSegment(queue);
+    Segment second = sendSegment(queue);
+    Segment third = sendSegment(queue);
+    assertThat(transport.frameRequests).hasSize(3);
+    assertThat(getOnlyFrame(2).getFrom()).isEqualTo(first.to());
+
+    transport.answerFrames(1, FrameReceipt.Status.DURABLE);
+    shipper.runOnce();
+    assertThat(queue.getState().releasedTo()).isEqualTo(first.to());
+    assertThat(getOnlyFrame(3).getFrom()).isEqualTo(second.to());
+    transport.answerFrames(3, FrameReceipt.Status.DURABLE);
+    transport.answerFrames(2, FrameReceipt.Status.DURABLE);
+    shipper.runOnce();
+
+    assertThat(queue.getState().releasedTo()).isEqualTo(third.to());
+    assertThat(transport.frameRequests).hasSize(4);
+    assertThat(transport.shipments).isEmpty();
+  }
+
+  @Test
+  void successorThatOvertookItsPredecessorIsSentAgainAsAFrame() throws IOException {
+    TenantSpool queue = registerAcceptedTenant();
+    sendSegment(queue);
+    sendSegment(queue);
+    transport.answerFrames(2, FrameReceipt.Status.DISCONTIGUOUS);
+    time.addAndGet(1000);
+    shipper.runOnce();
+    assertThat(transport.frameRequests).hasSize(3);
+
+    transport.answerFrames(1, FrameReceipt.Status.DURABLE);
+    shipper.runOnce();
+
+    assertThat(getOnlyFrame(3).getContent()).isEqualTo(getOnlyFrame(2).getContent());
+    assertThat(transport.shipments).isEmpty();
+  }
+
+  @Test
+  void noFrameOvertakesTheStartOfAMaster() throws IOException {
+    TenantSpool queue = registerAcceptedTenant();
+    sendSegment(queue, new Operation.StartMaster(time.get()));
+    sendSegment(queue);
+
+    assertThat(transport.frameRequests).hasSize(2);
   }
 
   @ParameterizedTest

@@ -34,7 +34,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /**
- * T11: tenants' puts of 1 kB rows on one RegionServer, first at a fixed rate and then in a closed
+ * T13: tenants' puts of 1 kB rows on one RegionServer, first at a fixed rate and then in a closed
  * loop. {@code benchmark.mode} is {@code stock}, {@code plugin} (no agent or server), {@code
  * tallow}, or {@code colocated}. Except in the last, the source's HBase and HDFS and the writers
  * have half of the CPUs, and all other processes the other half.
@@ -66,7 +66,6 @@ class TenantWriteBenchmark {
             .withServers(HAS_AGENT ? 1 : 0)
             .withSetting("log.cap", "20GB")
             .withSetting("policy.standby", "false")
-            .withSetting("capture.interval", "2s")
             .withSetting("log.seal-interval", "12s");
     return MODE.equals("stock") ? spec.withoutPlugin() : spec;
   }
