@@ -16,6 +16,14 @@ public final class LinkArbiter {
   /** Fulls get at least one byte in this many while log is waiting. */
   private static final int FULL_SHARE_DIVISOR = 50;
 
+  /**
+   * The budget that a byte of a full takes while log is being sent. The budget omits the headers of
+   * TCP and IP, so at the link's nominal rate a full would keep a queue ahead of every frame.
+   */
+  private static final double FULL_COST_BESIDE_LOG = 1.08;
+
+  private static final long LOG_ACTIVITY_MILLIS = 2000;
+
   static final long PEER_RATE_LIFETIME_MILLIS = 3000;
 
   private static final long REPORT_LIFETIME_MILLIS = 2000;
@@ -32,6 +40,7 @@ public final class LinkArbiter {
   private double tokens;
   private long refillTime;
   private long fullDeficit;
+  private long logGrantTime;
   private long totalGrantedBytes;
   private List<Long> peerRates = List.of();
   private long peerRatesTime;
@@ -166,7 +175,7 @@ public final class LinkArbiter {
     Bid bid = selectBid();
     for (; bid != null && tokens > 0 && freeBytes > 0; bid = selectBid()) {
       long byteCount = Math.min(quantum, bid.byteCount());
-      grant(bid, byteCount);
+      grant(bid, byteCount, now);
       freeBytes -= byteCount;
     }
     if (bid != null && freeBytes <= 0) {
@@ -176,9 +185,12 @@ public final class LinkArbiter {
     senders.forEach(Sender::announceGrants);
   }
 
-  private void grant(Bid bid, long byteCount) {
+  private void grant(Bid bid, long byteCount, long now) {
     bid.sender().grantedBytes[bid.lane().ordinal()] += byteCount;
-    tokens -= byteCount;
+    logGrantTime = bid.lane() == Lane.LOG ? now : logGrantTime;
+    boolean isBesideLog =
+        bid.lane() == Lane.FULL && Math.abs(now - logGrantTime) < LOG_ACTIVITY_MILLIS;
+    tokens -= byteCount * (isBesideLog ? FULL_COST_BESIDE_LOG : 1);
     totalGrantedBytes += byteCount;
     fullDeficit += bid.lane() == Lane.LOG ? byteCount : -byteCount * (FULL_SHARE_DIVISOR - 1);
     senders.remove(bid.sender());

@@ -155,7 +155,13 @@ class LinkArbiterTest {
   /** Runs for {@code seconds}, and returns the rate at which {@code flows} were delivered. */
   private double measureRate(int seconds, Flow... flows) {
     long startBytes = Stream.of(flows).mapToLong(flow -> flow.deliveredBytes).sum();
-    for (long end = now + seconds * 1000L; now < end; now += STEP_MILLIS) {
+    advanceTime(seconds * 1000L);
+    long endBytes = Stream.of(flows).mapToLong(flow -> flow.deliveredBytes).sum();
+    return (double) (endBytes - startBytes) / seconds;
+  }
+
+  private void advanceTime(long millis) {
+    for (long end = now + millis; now < end; now += STEP_MILLIS) {
       while (!deliveries.isEmpty() && deliveries.peek().time() <= now) {
         deliveries.remove().action().run();
       }
@@ -169,8 +175,35 @@ class LinkArbiterTest {
         exchanges.forEach(exchange -> assertDoesNotThrow(exchange::exchangeRates));
       }
     }
-    long endBytes = Stream.of(flows).mapToLong(flow -> flow.deliveredBytes).sum();
-    return (double) (endBytes - startBytes) / seconds;
+  }
+
+  /** Sends a burst of log every 750 ms, and returns the longest time until one is delivered. */
+  private long measureBurstMillis(int burstCount, long byteCount) {
+    long maxMillis = 0;
+    for (int index = 0; index < burstCount; index++) {
+      long startTime = now;
+      Flow burst = new Flow(0, "log", TrafficClass.LIVE_LOG, byteCount);
+      while (burst.deliveredBytes < byteCount) {
+        advanceTime(STEP_MILLIS);
+      }
+      maxMillis = Math.max(maxMillis, now - startTime);
+      advanceTime(startTime + 750 - now);
+    }
+    return maxMillis;
+  }
+
+  @Test
+  void fullLeavesNoQueueAheadOfLogOnALinkWithTheNominalRate() {
+    bandwidth = 100 * MEGABYTE;
+    linkRate = 96 * MEGABYTE;
+    measureBurstMillis(20, 27 * MEGABYTE);
+    long aloneMillis = measureBurstMillis(20, 27 * MEGABYTE);
+    Flow full = new Flow(1, "full", TrafficClass.FULL, UNLIMITED);
+    measureBurstMillis(20, 27 * MEGABYTE);
+    long startBytes = full.deliveredBytes;
+
+    assertThat(measureBurstMillis(40, 27 * MEGABYTE)).isLessThan(aloneMillis + 50);
+    assertThat((full.deliveredBytes - startBytes) / 30).isGreaterThan(58 * MEGABYTE);
   }
 
   @Test
