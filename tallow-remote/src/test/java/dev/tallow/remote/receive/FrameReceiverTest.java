@@ -1,6 +1,5 @@
 package dev.tallow.remote.receive;
 
-import java.util.concurrent.CompletableFuture;
 import static dev.tallow.remote.catalog.RepositoryFixture.TABLE;
 import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -46,6 +45,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.groups.Tuple;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package dev.tallow.source.ship;
 
-import com.google.common.collect.Iterables;
 import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.link.Shipment;
 import dev.tallow.common.model.ObjectRef;
@@ -99,7 +98,7 @@ final class FramePlanner {
         || !queue.stream().allMatch(queued -> queued.tenant().equals(previous.tenant()))) {
       return null;
     }
-    long from = Iterables.getLast(previous.segments()).to();
+    long from = previous.segments().get(previous.segments().size() - 1).to();
     return findFrame(
         queue.stream().dropWhile(queued -> queued.segment().from() != from).toList(),
         maxJoinedBytes);

@@ -232,12 +232,16 @@ final class TenantShipper {
     return FramePlanner.encodeFrame(shipment, contents)
         .map(frame -> frames.submitFrame(shipment.tenant(), frame))
         .orElseGet(() -> CompletableFuture.completedFuture(FrameReceipt.DETACHED))
-        .thenCompose(receipt -> IoFutures.call(() -> convertReceipt(claim, receipt), Runnable::run));
+        .thenCompose(
+            receipt -> IoFutures.call(() -> convertReceipt(claim, receipt), Runnable::run));
   }
 
-  /** A refusal confirms nothing. The range follows as a shipment, which the catalog examines.
- A successor may only have lacked its predecessor, so it is sent again. */
-  private synchronized Shipment.Receipt convertReceipt(Claim claim, FrameReceipt receipt) throws RetryException {
+  /**
+   * A refusal confirms nothing. The range follows as a shipment, which the catalog examines. A
+   * successor may only have lacked its predecessor, so it is sent again.
+   */
+  private synchronized Shipment.Receipt convertReceipt(Claim claim, FrameReceipt receipt)
+      throws RetryException {
     if (receipt.status() == FrameReceipt.Status.DURABLE) {
       framePlanner.recordAcceptance();
       return new Shipment.Receipt(receipt.logEnd(), false);
