@@ -132,6 +132,10 @@ final class DeliveryWindow {
     return Math.max(MIN_WINDOW_BYTES, queueing ? rate * 5 / 4 : rate * 3);
   }
 
+  boolean isQueueing() {
+    return queueing;
+  }
+
   long getRate() {
     return rate;
   }

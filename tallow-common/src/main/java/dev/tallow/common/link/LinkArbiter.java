@@ -17,12 +17,13 @@ public final class LinkArbiter {
   private static final int FULL_SHARE_DIVISOR = 50;
 
   /**
-   * The budget that a byte of a full takes while log is being sent. The budget omits the headers of
+   * The budget that a byte of a full takes beside log, on a link that has recently queued. The budget omits the headers of
    * TCP and IP, so at the link's nominal rate a full would keep a queue ahead of every frame.
    */
   private static final double FULL_COST_BESIDE_LOG = 1.08;
 
   private static final long LOG_ACTIVITY_MILLIS = 2000;
+  private static final long QUEUE_RETENTION_MILLIS = 120_000;
 
   static final long PEER_RATE_LIFETIME_MILLIS = 3000;
 
@@ -41,6 +42,7 @@ public final class LinkArbiter {
   private long refillTime;
   private long fullDeficit;
   private long logGrantTime;
+  private long queueTime;
   private long totalGrantedBytes;
   private List<Long> peerRates = List.of();
   private long peerRatesTime;
@@ -188,9 +190,10 @@ public final class LinkArbiter {
   private void grant(Bid bid, long byteCount, long now) {
     bid.sender().grantedBytes[bid.lane().ordinal()] += byteCount;
     logGrantTime = bid.lane() == Lane.LOG ? now : logGrantTime;
-    boolean isBesideLog =
-        bid.lane() == Lane.FULL && Math.abs(now - logGrantTime) < LOG_ACTIVITY_MILLIS;
-    tokens -= byteCount * (isBesideLog ? FULL_COST_BESIDE_LOG : 1);
+    queueTime = window.isQueueing() ? now : queueTime;
+    boolean delaysLog =
+        bid.lane() == Lane.FULL && Math.abs(now - logGrantTime) < LOG_ACTIVITY_MILLIS && Math.abs(now - queueTime) < QUEUE_RETENTION_MILLIS;
+    tokens -= byteCount * (delaysLog ? FULL_COST_BESIDE_LOG : 1);
     totalGrantedBytes += byteCount;
     fullDeficit += bid.lane() == Lane.LOG ? byteCount : -byteCount * (FULL_SHARE_DIVISOR - 1);
     senders.remove(bid.sender());

@@ -193,6 +193,18 @@ class LinkArbiterTest {
   }
 
   @Test
+  void fullBesideLogUsesTheWholeBudgetOfAFasterLink() {
+    bandwidth = 50 * MEGABYTE;
+    Flow full = new Flow(1, "full", TrafficClass.FULL, UNLIMITED);
+    measureBurstMillis(40, 15 * MEGABYTE);
+    long startBytes = full.deliveredBytes;
+
+    measureBurstMillis(40, 15 * MEGABYTE);
+
+    assertThat((full.deliveredBytes - startBytes) / 30).isGreaterThan(29 * MEGABYTE);
+  }
+
+  @Test
   void fullLeavesNoQueueAheadOfLogOnALinkWithTheNominalRate() {
     bandwidth = 100 * MEGABYTE;
     linkRate = 96 * MEGABYTE;

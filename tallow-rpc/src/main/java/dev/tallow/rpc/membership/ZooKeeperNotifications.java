@@ -57,6 +57,7 @@ final class ZooKeeperNotifications implements Notifications.Transport {
   private final Job sender;
   private Set<String> memberPaths = Set.of();
   private long sentCount;
+  private long topicWriteNanos = System.nanoTime();
   private Set<String> silentPaths = Set.of();
   private volatile boolean connected;
 
@@ -79,7 +80,12 @@ final class ZooKeeperNotifications implements Notifications.Transport {
   @Override
   public synchronized void sendTopic(String topic) {
     pendingTopics.add(topic);
-    sender.wakeAfter(BATCH_DELAY_PER_MEMBER.multipliedBy(memberPaths.size()));
+    // After a quiet period the write is immediate, because every frame waits for its pass's topic.
+    Duration delay =
+        BATCH_DELAY_PER_MEMBER
+            .multipliedBy(memberPaths.size())
+            .minusNanos(System.nanoTime() - topicWriteNanos);
+    sender.wakeAfter(delay.isNegative() ? Duration.ZERO : delay);
   }
 
   @Override
@@ -93,6 +99,7 @@ final class ZooKeeperNotifications implements Notifications.Transport {
     boolean hasTopics;
     synchronized (this) {
       hasTopics = !pendingTopics.isEmpty();
+      topicWriteNanos = hasTopics ? System.nanoTime() : topicWriteNanos;
       sentTopics.addAll(pendingTopics);
       sentCount += pendingTopics.size();
       pendingTopics.clear();
