@@ -29,6 +29,7 @@ final class WatermarkTask implements Task {
   public void run() throws IOException {
     Duration interval = context.settings().get().get(CaptureSettings.SEAL_INTERVAL).dividedBy(3);
     if (sinceRecord.elapsed().compareTo(interval) >= 0
+        || shards.isBatchMemoryScarce()
         || shards.getView().getLargestShardBytes()
             > shards.getBudget().getSealPressureBytes() / 2) {
       spool.recordWatermarks();

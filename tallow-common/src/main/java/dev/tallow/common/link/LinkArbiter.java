@@ -17,8 +17,9 @@ public final class LinkArbiter {
   private static final int FULL_SHARE_DIVISOR = 50;
 
   /**
-   * The budget that a byte of a full takes beside log, on a link that has recently queued. The budget omits the headers of
-   * TCP and IP, so at the link's nominal rate a full would keep a queue ahead of every frame.
+   * The budget that a byte of a full takes beside log, on a link that has recently queued. The
+   * budget omits the headers of TCP and IP, so at the link's nominal rate a full would keep a queue
+   * ahead of every frame.
    */
   private static final double FULL_COST_BESIDE_LOG = 1.08;
 
@@ -192,7 +193,9 @@ public final class LinkArbiter {
     logGrantTime = bid.lane() == Lane.LOG ? now : logGrantTime;
     queueTime = window.isQueueing() ? now : queueTime;
     boolean delaysLog =
-        bid.lane() == Lane.FULL && Math.abs(now - logGrantTime) < LOG_ACTIVITY_MILLIS && Math.abs(now - queueTime) < QUEUE_RETENTION_MILLIS;
+        bid.lane() == Lane.FULL
+            && Math.abs(now - logGrantTime) < LOG_ACTIVITY_MILLIS
+            && Math.abs(now - queueTime) < QUEUE_RETENTION_MILLIS;
     tokens -= byteCount * (delaysLog ? FULL_COST_BESIDE_LOG : 1);
     totalGrantedBytes += byteCount;
     fullDeficit += bid.lane() == Lane.LOG ? byteCount : -byteCount * (FULL_SHARE_DIVISOR - 1);

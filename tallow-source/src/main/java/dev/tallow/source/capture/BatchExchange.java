@@ -87,7 +87,7 @@ public final class BatchExchange {
   }
 
   /** The JVM limits direct buffers to the size of the heap, and the link needs some too. */
-  private long getLimitBytes() {
+  long getLimitBytes() {
     return Math.min(
         settings.get().get(CaptureSettings.MEMORY), Runtime.getRuntime().maxMemory() / 4);
   }

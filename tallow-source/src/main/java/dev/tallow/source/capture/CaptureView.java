@@ -196,6 +196,18 @@ public final class CaptureView {
     return streamBatchBytes().max().orElseThrow();
   }
 
+  /** Returns the most bytes of held batches that one agent has. */
+  long computeLargestHeldBytes() {
+    Map<HeldBatch.Holder, Long> bytesByHolder = new HashMap<>();
+    for (ShardState state : states) {
+      Map<String, Integer> sizes = state.getBatchSizes();
+      for (HeldBatch batch : state.heldBatches()) {
+        bytesByHolder.merge(batch.holder(), (long) sizes.getOrDefault(batch.name(), 0), Long::sum);
+      }
+    }
+    return bytesByHolder.values().stream().reduce(0L, Math::max);
+  }
+
   private LongStream streamBatchBytes() {
     return indexes.stream().mapToLong(index -> index.batchBytes().get());
   }

@@ -105,6 +105,14 @@ public final class Shards {
     return (int) Math.max(1, Math.min(preferredCount, batchBytes / MIN_SHARD_BYTES));
   }
 
+  /**
+   * Whether an agent's held batches fill half of {@code capture.memory}. They must then be freed
+   * after every pass, because a batch that does not fit is written to the spool and read back.
+   */
+  public boolean isBatchMemoryScarce() {
+    return getView().computeLargestHeldBytes() > exchange.getLimitBytes() / 2;
+  }
+
   public BatchExchange getExchange() {
     return exchange;
   }

@@ -124,6 +124,7 @@ public final class BatchCollector {
     // A collection costs a commit and a listing of every shard, so it waits while there is space.
     if (!isRequired
         && !needsSpace(outcome)
+        && !shards.isBatchMemoryScarce()
         && Math.abs(clock.millis() - observationTime)
             < settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis() * 2 / 5) {
       return;

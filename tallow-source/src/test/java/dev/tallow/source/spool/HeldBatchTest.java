@@ -38,6 +38,8 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HeldBatchTest {
   private static final RegionEpoch EPOCH = new RegionEpoch("region", 1, 1, KeyRange.ALL);
@@ -160,6 +162,18 @@ class HeldBatchTest {
     assertThat(storage.objects().list("capture/shard-0/batches")).hasSize(1);
     assertThat(releasedOffset).isEqualTo(1);
     assertThat(new Agent().readChecksum("b")).isEqualTo(holder.getSlice("b").extent().checksum());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1MB, false", "700kB, true"})
+  void memoryIsScarceForAllAgentsOnceOneHoldsHalfOfIt(String memory, boolean expected)
+      throws Exception {
+    settings =
+        new Settings(Map.of("log.cap", "10GB", "capture.shards", "1", "capture.memory", memory));
+    Shards shards = new Agent().shards;
+    shards.refresh();
+
+    assertThat(shards.isBatchMemoryScarce()).isEqualTo(expected);
   }
 
   @Test
