@@ -369,9 +369,6 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public void writeCells(String table, List<Cell> cells) throws IOException {
-    if (budget != null) {
-      budget.acquireBytes(cells.stream().mapToLong(Cell::rawSize).sum());
-    }
     new CellWriter(session, qualify(table)).writeCells(cells);
   }
 
