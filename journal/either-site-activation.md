@@ -24,7 +24,7 @@ What remains is one request to each site. No protocol can time that out safely w
 ## What the simulation showed
 
 The first model of the preparation set the standby's mark to zero, and `OnlyCopySurvives` failed: after a rollback of the repository, the standby no longer looked ahead of the log. The real applier also compares the fence's epoch, which the preparation raises, so the model now keeps that evidence.
-The real check needs a catalog whose standby follows the log. A repository that returns to the middle of a reload reloads the standby again.
+Reading the real check for that showed a difference: it needed a standby that follows the log. A remote site that returned to the middle of a rejoin would have loaded the source again, over the only copy of the later writes. A source whose mark is beyond the running load is now fenced too.
 
 ## Without the remote site
 

@@ -87,3 +87,8 @@ It has a branch with fulls, gaps between them and no record, and a `promoted` fe
 | R9 | A compromised source claims a higher term, or withholds its record. | Nothing that it reports fences a writable remote site, or delays that site's promotion. |
 | R10 | A full spans the boundary; a `NEW_VERSION_BEHAVIOR` table holds the applier's marked tombstones. | The full restarts. That table gets a table full in each term of a new site. |
 | R11 | B keeps a tombstone that A had purged, and it masks a put of the new term. | B is activated only without such tombstones, or with an exact guard (1b). |
+
+## What stays of the first promotion
+
+The pinned cuts, the DDL delay and the old failback are deleted. Step 7 was cut, except for [`promote --offline`](either-site-activation.md#without-the-remote-site). So `Drain` and `Branches` stay: they promote a tenant that has no record,
+whose source may have only the coprocessors of release 0.4.0, and they read the branches that this release stored. They also keep a deposed source's unsent writes in the repository, which a forced term does not.

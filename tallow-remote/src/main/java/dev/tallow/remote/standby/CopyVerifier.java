@@ -108,11 +108,9 @@ final class CopyVerifier {
     if (holder != null && !verifyFailover(holder, standby)) {
       return false;
     }
-    if (holder != null
-        && !holder.target().baselining()
-        && isAhead(holder, standby, state.logEnd())) {
+    if (holder != null && !holder.target().baselining() && isAheadOfCatalog(holder, state)) {
       CatalogState current = catalog.refresh();
-      if (isAhead(holder, current.standby(), current.logEnd())
+      if (isAheadOfCatalog(holder, current)
           && current.controls().getPrimary().equals(state.controls().getPrimary())) {
         stopCopyThatIsAhead(current);
       }
@@ -248,6 +246,17 @@ final class CopyVerifier {
 
   private boolean isFollowing(StandbyCluster.Holder holder, StandbyState standby) {
     return standby.phase() == Phase.FOLLOWING && holder.incarnation() == tenant.incarnation();
+  }
+
+  /** A source that has followed the log beyond a load that is running must not be loaded again. */
+  private boolean isAheadOfCatalog(StandbyCluster.Holder holder, CatalogState state) {
+    StandbyState standby = state.standby();
+    return isAhead(holder, standby, state.logEnd())
+        || (state.controls().getStandbySite() == Site.SOURCE
+            && standby.phase() == Phase.BASELINING
+            && holder.incarnation() == tenant.incarnation()
+            && standby.target() > 0
+            && holder.mark() > Math.max(standby.target(), standby.replica().mark()));
   }
 
   boolean isAhead(StandbyCluster.Holder holder, StandbyState standby, long logEnd) {

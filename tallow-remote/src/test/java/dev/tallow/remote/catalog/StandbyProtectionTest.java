@@ -14,13 +14,16 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
+import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRole;
+import dev.tallow.common.primary.Term;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.failover.BranchHandover;
+import dev.tallow.remote.primary.TermChanges;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -194,6 +197,24 @@ class StandbyProtectionTest extends StandbyProtectionTestBase {
     runApplierOnce();
 
     assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
+  }
+
+  /** The repository has returned to the middle of a rejoin, perhaps with the remote primary. */
+  @Test
+  void sourceThatHasFollowedTheLogBeyondARunningLoadIsFenced() throws Exception {
+    fixture.catalog.commit(
+        update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
+    fixture.catalog.updateControls(
+        controls -> controls.withPrimary(controls.getPrimary().completeActivation()));
+    fixture.catalog.updateControls(
+        controls -> controls.withPrimary(controls.getPrimary().rejoinSecondary()));
+    setStandby(Phase.BASELINING, 0, fixture.completeFull().requireCut());
+
+    runApplierOnce();
+
+    assertThat(fixture.catalog.refresh().controls().getPrimary().getRole(Site.SOURCE))
+        .isEqualTo(SiteRole.FENCED);
+    assertThat(replicaCalls).isEmpty();
   }
 
   /** The repository predates a switchover, whose record keeps the copy read-only. */

@@ -80,7 +80,17 @@ abstract class StandbyProtectionTestBase {
   void setStandby(Phase phase, long watermark, long target) throws IOException {
     fixture.catalog.updateStandby(
         state ->
-            new StandbyState(phase, 1, watermark, target, CONTENT, false, false, null, null, null));
+            new StandbyState(
+                phase,
+                Math.max(1, state.epoch()),
+                watermark,
+                target,
+                CONTENT,
+                false,
+                false,
+                null,
+                null,
+                null));
   }
 
   void holdTenant() throws IOException {
