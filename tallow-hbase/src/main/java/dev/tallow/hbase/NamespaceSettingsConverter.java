@@ -62,14 +62,19 @@ public final class NamespaceSettingsConverter {
     try (Admin admin = connection.getAdmin()) {
       Map<String, String> properties =
           new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration());
-      properties.remove(Fence.PROPERTY);
-      properties.remove(Fence.FROZEN_BRANCH_PROPERTY);
-      properties.remove(Fence.STALE_TIMESTAMP_PROPERTY);
+      removeFenceProperties(properties);
       QuotasAndGrants current =
           QuotasAndGrants.readSettings(
               admin, namespace, () -> NamespaceTables.listNames(admin, namespace));
       return new NamespaceSettings(properties, current.quotas(), current.grants());
     }
+  }
+
+  /** Removes the properties that describe one site's copy, and so are not the tenant's. */
+  public static void removeFenceProperties(Map<String, String> properties) {
+    properties.remove(Fence.PROPERTY);
+    properties.remove(Fence.FROZEN_BRANCH_PROPERTY);
+    properties.remove(Fence.STALE_TIMESTAMP_PROPERTY);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.store.IoFutures;
+import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.DamagedRecordException;
 import dev.tallow.plugin.source.JournalFiles;
@@ -243,6 +244,7 @@ final class JournalReader {
           Bytes.toString(record.arguments().get(index)),
           Bytes.toString(record.arguments().get(index + 1)));
     }
+    NamespaceSettingsConverter.removeFenceProperties(properties);
     NamespaceSettings current = getCurrentSettings(record.tenant(), end);
     // This read comes last, because the master saves the settings before it deletes them.
     return cluster

@@ -8,6 +8,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.plugin.source.JournalRecord;
 import dev.tallow.plugin.source.PluginRecords;
+import dev.tallow.plugin.standby.Fence;
 import dev.tallow.source.capture.OmittedDefinitions;
 import dev.tallow.source.capture.WalEntry;
 import dev.tallow.source.capture.WalPosition;
@@ -16,8 +17,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HBaseConfiguration;
 import org.apache.hadoop.hbase.HConstants;
@@ -96,6 +99,29 @@ class JournalReaderTest {
     appendRecord(JournalRecord.Kind.DEFINE_NAMESPACE, "a");
     reader.read(new WalPosition(JournalReader.STREAM, 4), getEnd(), Long.MAX_VALUE);
     assertThat(reads).containsExactlyInAnyOrder("a", "b", "a");
+  }
+
+  /** A namespace that a restore created with a fence would be a standby or a promoted tenant. */
+  @Test
+  void definitionOmitsTheFenceOfAFormerStandby() throws IOException {
+    appendRecord(
+        JournalRecord.Kind.DEFINE_NAMESPACE,
+        "a",
+        Stream.of(
+                "owner",
+                Fence.PROPERTY,
+                Fence.STALE_TIMESTAMP_PROPERTY,
+                Fence.FROZEN_BRANCH_PROPERTY)
+            .flatMap(key -> Stream.of(key, "1"))
+            .map(Bytes::toBytes)
+            .toArray(byte[][]::new));
+
+    assertThat(
+            readJournal(new JournalReader(cluster, namespace -> NamespaceSettings.DEFAULT))
+                .entries())
+        .map(entry -> (Operation.DefineNamespace) ((WalEntry.Change) entry.payload()).operation())
+        .map(definition -> definition.settings().properties())
+        .containsExactly(Map.of("owner", "1"));
   }
 
   @Test
