@@ -54,10 +54,13 @@ final class DeliveryWindow {
     sampleWindowFull = true;
   }
 
-  void recordDelivery(long byteCount, long roundTripMillis) {
+  /** {@code isNetworkEmpty} is whether no agent has bytes in flight. */
+  void recordDelivery(long byteCount, long roundTripMillis, boolean isNetworkEmpty) {
     sampleBytes += byteCount;
-    // Near the minimum window nothing queues, so a longer round trip means a longer route.
+    // Near the minimum window or without data nothing queues, so a longer round trip means a longer
+    // route.
     if (baseRoundTripMillis < 0
+        || isNetworkEmpty
         || roundTripMillis < baseRoundTripMillis
         || getBytes() < 2 * MIN_WINDOW_BYTES) {
       baseRoundTripMillis = Math.min(roundTripMillis, MAX_ROUND_TRIP_MILLIS);

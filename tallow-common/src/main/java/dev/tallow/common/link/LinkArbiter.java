@@ -109,8 +109,11 @@ public final class LinkArbiter {
       senders.add(sender);
     }
     tokens -= report.unscheduledBytes();
-    window.recordDelivery(report.deliveredBytes(), report.roundTripMillis());
     sender.report = report;
+    window.recordDelivery(
+        report.deliveredBytes(),
+        report.roundTripMillis(),
+        senders.stream().allMatch(each -> each.getOutstandingBytes() == 0));
     sender.reportTime = clock.millis();
     return wasIdle && !isIdle();
   }

@@ -29,8 +29,8 @@ class LinkArbiterTest {
   private static final long MEGABYTE = 1_000_000;
   private static final long UNLIMITED = 1L << 40;
   private static final int STEP_MILLIS = 10;
-  private static final int ONE_WAY_MILLIS = 40;
 
+  private int oneWayMillis = 40;
   private long now = 1_000_000;
   private long bandwidth = 10 * MEGABYTE;
   private long linkRate = 100 * MEGABYTE;
@@ -57,10 +57,10 @@ class LinkArbiterTest {
     final LinkArbiter.Sender sender =
         new LinkArbiter.Sender(
             (lane, total) ->
-                deliveries.add(new Delivery(now + ONE_WAY_MILLIS, () -> spendCredit(lane, total))));
+                deliveries.add(new Delivery(now + oneWayMillis, () -> spendCredit(lane, total))));
     long inFlightBytes;
     long deliveredBytes;
-    long roundTripMillis = 2 * ONE_WAY_MILLIS;
+    long roundTripMillis = 2 * oneWayMillis;
     boolean paused;
     LinkArbiter selectedArbiter = arbiter;
 
@@ -128,7 +128,7 @@ class LinkArbiterTest {
       agent.inFlightBytes += byteCount;
       transmit(
           byteCount,
-          ONE_WAY_MILLIS,
+          oneWayMillis,
           () -> {
             deliveredBytes += byteCount;
             agent.deliveredBytes += byteCount;
@@ -149,7 +149,7 @@ class LinkArbiterTest {
 
   private void transmit(int byteCount, int returnMillis, Runnable action) {
     linkIdleAt = Math.max(linkIdleAt, now) + byteCount * 1000.0 / linkRate;
-    deliveries.add(new Delivery(linkIdleAt + ONE_WAY_MILLIS + returnMillis, action));
+    deliveries.add(new Delivery(linkIdleAt + oneWayMillis + returnMillis, action));
   }
 
   /** Runs for {@code seconds}, and returns the rate at which {@code flows} were delivered. */
@@ -190,6 +190,19 @@ class LinkArbiterTest {
       advanceTime(startTime + 750 - now);
     }
     return maxMillis;
+  }
+
+  @Test
+  void routeThatLengthenedOnAnIdleLinkIsNoQueue() {
+    bandwidth = 100 * MEGABYTE;
+    oneWayMillis = 1;
+    measureBurstMillis(2, 1000);
+    oneWayMillis = 30;
+    measureBurstMillis(2, 1000);
+    Flow full = new Flow(0, "full", TrafficClass.FULL, UNLIMITED);
+    measureRate(3);
+
+    assertThat(measureRate(1, full)).isGreaterThan(0.95 * bandwidth);
   }
 
   @Test
