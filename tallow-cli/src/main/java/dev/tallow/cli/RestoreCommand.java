@@ -83,6 +83,12 @@ final class RestoreCommand extends Subcommand {
   boolean allowSuspect;
 
   @Option(
+      names = "--from-repository",
+      description =
+          "Read the full and the log, even where a snapshot of the standby could be cloned.")
+  boolean fromRepository;
+
+  @Option(
       names = "--detach",
       description = "Return at once; follow the job with 'tallow restores'.")
   boolean detach;
@@ -107,7 +113,8 @@ final class RestoreCommand extends Subcommand {
             keepTtl,
             site,
             allowSuspect,
-            allowOtherTenant);
+            allowOtherTenant,
+            fromRepository);
     RestoreView job =
         getRemoteApi().post("/v1/restores", request, SUBMIT_TIMEOUT, RestoreView.class);
     RestoresCommand.Client jobs = new RestoresCommand.Client(this);

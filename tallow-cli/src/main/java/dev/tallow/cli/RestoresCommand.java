@@ -2,10 +2,13 @@ package dev.tallow.cli;
 
 import dev.tallow.common.config.Units;
 import dev.tallow.remote.restore.RestoreStatus;
+import dev.tallow.remote.restore.TablePath;
 import dev.tallow.rpc.api.RestoreView;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -26,10 +29,14 @@ final class RestoresCommand extends Subcommand {
           job.namespace(),
           job.cut(),
           (int) (100 * job.progress()) + "%",
-          job.rowCount());
+          formatRowCount(job));
     }
     print(jobs, table::toString);
     return 0;
+  }
+
+  private static Object formatRowCount(RestoreView job) {
+    return Objects.requireNonNullElse(job.rowCount(), "not counted");
   }
 
   @Command(name = "show", description = "Show one job.")
@@ -83,23 +90,39 @@ final class RestoresCommand extends Subcommand {
 
     @Override
     String formatJob(RestoreView job) {
-      return new TextTable()
-          .addRow("Restore", job.id())
-          .addRow("State", job.state())
-          .addRow("Cut", job.cut())
-          .addRow("Uncertainty", TextTable.formatUncertainty(job.cutUncertaintyMillis()))
-          .addRow(
-              job.site() != null && job.site().isExport() ? "Directory" : "Namespace",
-              job.namespace())
-          .addRow("Tables", String.join(", ", job.tables()))
-          .addRow("Rows", job.rowCount())
-          .addRow(
-              "Loaded",
-              Units.formatSize(job.rawBytes())
-                  + " at "
-                  + Units.formatSize(job.bytesPerSecond())
-                  + "/s")
-          .toString();
+      TextTable table =
+          new TextTable()
+              .addRow("Restore", job.id())
+              .addRow("State", job.state())
+              .addRow("Cut", job.cut())
+              .addRow("Uncertainty", TextTable.formatUncertainty(job.cutUncertaintyMillis()))
+              .addRow(
+                  job.site() != null && job.site().isExport() ? "Directory" : "Namespace",
+                  job.namespace())
+              .addRow("Tables", String.join(", ", job.tables()))
+              .addRow("Rows", formatRowCount(job))
+              .addRow(
+                  "Loaded",
+                  Units.formatSize(job.rawBytes())
+                      + " at "
+                      + Units.formatSize(job.bytesPerSecond())
+                      + "/s");
+      if (job.paths() != null && job.site() != null && !job.site().isExport()) {
+        job.paths().stream()
+            .collect(
+                Collectors.groupingBy(
+                    Client::describePath,
+                    LinkedHashMap::new,
+                    Collectors.mapping(TablePath::table, Collectors.joining(", "))))
+            .forEach((path, tables) -> table.addRow("Path", tables + ": " + path));
+      }
+      return table.toString();
+    }
+
+    private static String describePath(TablePath path) {
+      return path.method() == TablePath.Method.CLONE
+          ? "clone of a standby snapshot, and the log after it"
+          : "repository, because " + path.reason();
     }
   }
 }

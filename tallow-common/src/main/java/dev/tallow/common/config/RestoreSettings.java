@@ -20,5 +20,29 @@ public final class RestoreSettings {
           20,
           "running restores and restored copies that a tenant's tokens may have");
 
+  public static final Setting<Boolean> SNAPSHOTS =
+      Setting.ofBoolean(
+          "restore.snapshots",
+          true,
+          "snapshot large standby tables, so that a restore to a recent time clones them");
+  public static final Setting<Duration> SNAPSHOT_INTERVAL =
+      Setting.ofDuration(
+          "restore.snapshot-interval", "1h", "time between the snapshots of a standby table");
+  public static final Setting<Duration> SNAPSHOT_RETENTION =
+      Setting.ofDuration(
+          "restore.snapshot-retention",
+          "1d",
+          "age of the oldest cut for which a standby snapshot is kept");
+  public static final Setting<Long> SNAPSHOT_THRESHOLD =
+      Setting.ofSize(
+          "restore.snapshot-threshold",
+          "1GB",
+          "size at the standby from which a table gets snapshots");
+  public static final Setting<Integer> SNAPSHOT_CAP_PERCENT =
+      Setting.ofCount(
+          "restore.snapshot-cap-percent",
+          50,
+          "cap on the files that only a table's snapshots keep, in percent of its size; over it, the oldest snapshots are deleted");
+
   private RestoreSettings() {}
 }

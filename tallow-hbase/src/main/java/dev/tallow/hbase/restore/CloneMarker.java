@@ -39,9 +39,10 @@ record CloneMarker(String snapshotName, TableName staging, TableName target) {
   boolean isTargetClone(Admin admin) throws IOException {
     // A job that an earlier release has sealed has no marker.
     boolean isClone =
-        isPresentIn(admin.getDescriptor(staging))
-            ? isPresentIn(admin.getDescriptor(target))
-            : sharesRegionIds(admin);
+        isPresentIn(admin.getDescriptor(target))
+            || (admin.tableExists(staging)
+                && !isPresentIn(admin.getDescriptor(staging))
+                && sharesRegionIds(admin));
     // Another server records the publication before it removes the marker, so that is read last.
     return isClone || isPublicationRecorded(admin);
   }

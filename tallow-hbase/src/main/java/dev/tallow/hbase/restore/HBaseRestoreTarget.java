@@ -12,11 +12,14 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NameLimits;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.Procedures;
+import dev.tallow.hbase.SnapshotDirectory;
 import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.plugin.LoadingTable;
 import dev.tallow.plugin.source.StoreFileLinks;
+import dev.tallow.plugin.standby.ClonedTable;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.restore.LaterGrants;
+import dev.tallow.remote.restore.RestoreLayout;
 import dev.tallow.remote.restore.RestoreSpec;
 import dev.tallow.remote.restore.RestoreTarget;
 import java.io.IOException;
@@ -25,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
@@ -120,6 +124,13 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       List<? extends TenantImage.TableDefinition> tables,
       List<List<byte[]>> splitKeys)
       throws IOException {
+    prepare(spec, tables, new RestoreLayout(splitKeys, List.of()));
+  }
+
+  @Override
+  public void prepare(
+      RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables, RestoreLayout layout)
+      throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       NamespaceSettingsConverter.createNamespace(admin, getStagingNamespace(spec), Map.of());
     }
@@ -127,13 +138,13 @@ public final class HBaseRestoreTarget implements RestoreTarget {
         spec,
         (admin, index) -> {
           TableName staging = getStagingName(spec, index);
-          if (!admin.tableExists(staging)) {
+          if (!layout.isClone(index) && !admin.tableExists(staging)) {
             if (!canCloneFiles(spec, index)) {
               loader.createKeptMarker(staging);
             }
             loader.createTable(
                 getDescriptors(spec, tables, index).createStagingDescriptor(staging),
-                splitKeys.get(index));
+                layout.splitKeys().get(index));
           }
         });
   }
@@ -174,28 +185,62 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     forEachTable(
         spec,
         (admin, index) -> {
-          TableName staging = requireStaging(admin, spec, index);
-          if (!hasSnapshot(admin, spec, index)) {
-            if (!admin.isTableDisabled(staging)) {
-              // Closing a region on an unknown server never ends.
-              RegionRepair.recoverUnknownServers(admin, staging);
-              Procedures.waitForProcedure(admin, admin.disableTableAsync(staging));
-            }
-            LayerOrder.requireAscendingLoads(site.getConfiguration(), admin.getDescriptor(staging));
-            TableDescriptor serving =
-                getDescriptors(spec, tables, index)
-                    .createServingDescriptor(admin.getDescriptor(staging));
-            if (!canCloneFiles(spec, index)) {
-              serving = LoadingTable.addMarker(serving, getTargetName(spec, index));
-            }
-            admin.modifyTable(marked ? getMarker(spec, index).addTo(serving) : serving);
-            Procedures.waitForProcedure(
+          if (!hasSnapshot(spec, index)) {
+            sealTable(
                 admin,
-                admin.snapshotAsync(
-                    new SnapshotDescription(
-                        getSnapshotName(spec, index), staging, SnapshotType.FLUSH)));
+                spec,
+                index,
+                tables.get(index),
+                requireStaging(admin, spec, index),
+                marked,
+                UnaryOperator.identity());
           }
         });
+  }
+
+  /**
+   * Takes the snapshot from which {@link #publish} clones the table, of a {@code staging} table
+   * that holds a clone of a standby.
+   */
+  public static void sealClone(
+      Admin admin,
+      RestoreSpec spec,
+      int index,
+      TenantImage.TableDefinition definition,
+      TableName staging,
+      ClonedTable attribute)
+      throws IOException {
+    sealTable(admin, spec, index, definition, staging, true, attribute::addTo);
+  }
+
+  private static void sealTable(
+      Admin admin,
+      RestoreSpec spec,
+      int index,
+      TenantImage.TableDefinition definition,
+      TableName staging,
+      boolean marked,
+      UnaryOperator<TableDescriptor> addAttributes)
+      throws IOException {
+    if (!admin.isTableDisabled(staging)) {
+      // Closing a region on an unknown server never ends.
+      RegionRepair.recoverUnknownServers(admin, staging);
+      Procedures.waitForProcedure(admin, admin.disableTableAsync(staging));
+    }
+    LayerOrder.requireAscendingLoads(admin.getConfiguration(), admin.getDescriptor(staging));
+    TableDescriptor serving =
+        addAttributes.apply(
+            new RestoredDescriptors(admin.getConnection(), spec, index, definition)
+                .createServingDescriptor(admin.getDescriptor(staging)));
+    if (!canCloneFiles(spec, index)) {
+      serving = LoadingTable.addMarker(serving, getTargetName(spec, index));
+    }
+    Procedures.waitForProcedure(
+        admin, admin.modifyTableAsync(marked ? getMarker(spec, index).addTo(serving) : serving));
+    Procedures.waitForProcedure(
+        admin,
+        admin.snapshotAsync(
+            new SnapshotDescription(getSnapshotName(spec, index), staging, SnapshotType.FLUSH)));
   }
 
   @Override
@@ -206,7 +251,9 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       for (int index = 0; index < tables.size(); index++) {
-        requireStaging(admin, spec, index);
+        if (!hasSnapshot(spec, index)) {
+          requireStaging(admin, spec, index);
+        }
         if (admin.tableExists(getTargetName(spec, index))) {
           requireOwnClone(admin, spec, index);
         }
@@ -289,7 +336,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
     forEachTable(
         spec,
         (admin, index) -> {
-          if (hasSnapshot(admin, spec, index)) {
+          if (hasSnapshot(spec, index)) {
             admin.deleteSnapshot(getSnapshotName(spec, index));
           }
           loader.dropTable(getStagingName(spec, index));
@@ -362,8 +409,19 @@ public final class HBaseRestoreTarget implements RestoreTarget {
             .formatted(name));
   }
 
-  private static boolean hasSnapshot(Admin admin, RestoreSpec spec, int index) throws IOException {
-    return !admin.listSnapshots(Pattern.compile(getSnapshotName(spec, index))).isEmpty();
+  private boolean hasSnapshot(RestoreSpec spec, int index) throws IOException {
+    return new SnapshotDirectory(site).hasSnapshot(getSnapshotName(spec, index));
+  }
+
+  /** Deletes the snapshots of the staging tables of job {@code jobId}. */
+  public static void deleteSnapshots(HBaseSite site, String jobId) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      for (SnapshotDescription snapshot :
+          admin.listSnapshots(
+              Pattern.compile(SelectionSettings.STAGING_PREFIX + jobId + "_[0-9]+"))) {
+        admin.deleteSnapshot(snapshot.getName());
+      }
+    }
   }
 
   static String getStagingNamespace(RestoreSpec spec) {
@@ -384,7 +442,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
    * A clone's back reference to a file is named after the table and a region. If that is too long
    * for HDFS, the staging table stays empty, and the files are loaded into its clone.
    */
-  static boolean canCloneFiles(RestoreSpec spec, int index) {
+  public static boolean canCloneFiles(RestoreSpec spec, int index) {
     return canCloneFiles(getTargetName(spec, index));
   }
 

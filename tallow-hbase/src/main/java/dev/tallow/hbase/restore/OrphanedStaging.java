@@ -5,9 +5,7 @@ import static dev.tallow.common.config.SelectionSettings.STAGING_PREFIX;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.remote.restore.JobDirectory;
 import java.io.IOException;
-import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.client.Admin;
-import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.slf4j.LoggerFactory;
 
 /** Removes the staging data of restore jobs that an older copy of the repository lacks. */
@@ -23,10 +21,7 @@ public final class OrphanedStaging {
             && jobs.isOrphanedId(namespace.substring(STAGING_PREFIX.length()), maxSubmitTime)) {
           LoggerFactory.getLogger(OrphanedStaging.class)
               .warn("dropping namespace {}, whose restore job is not in the repository", namespace);
-          for (SnapshotDescription snapshot :
-              admin.listSnapshots(Pattern.compile(namespace + "_[0-9]+"))) {
-            admin.deleteSnapshot(snapshot.getName());
-          }
+          HBaseRestoreTarget.deleteSnapshots(site, namespace.substring(STAGING_PREFIX.length()));
           new TableLoader(site).dropNamespace(namespace);
         }
       }

@@ -298,7 +298,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     TableDescriptor table = files.getDescriptor();
     Optional<StaleTombstones> found = staleTombstones.getIfPresent(snapshotName);
     if (found == null) {
-      found = StaleTombstoneReader.findTombstones(site, isRemoteSite, table.getTableName());
+      found = StaleTombstoneReader.findTombstones(site, isRemoteSite, table);
       staleTombstones.put(snapshotName, found);
     }
     if (found.isEmpty()) {

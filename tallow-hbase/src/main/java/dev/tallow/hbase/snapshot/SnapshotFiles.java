@@ -6,14 +6,12 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.hbase.CodecOptions;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.StoreFileLinks;
-import dev.tallow.plugin.source.StoreMarker;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -60,6 +58,7 @@ final class SnapshotFiles {
   private final NavigableMap<byte[], Region> regions = new TreeMap<>(Arrays::compareUnsigned);
   private final List<StoreFile> mobFiles = new ArrayList<>();
   private final Map<String, Configuration> configurationsByFamily = new TreeMap<>();
+  private boolean hasSplitParents;
 
   /** A region that served its rows when the snapshot was taken. */
   record Region(KeyRange keys, List<StoreFile> files) {}
@@ -96,6 +95,7 @@ final class SnapshotFiles {
     addCodecOptions(manifest.getTableDescriptor());
     for (SnapshotRegionManifest regionManifest : manifest.getRegionManifests()) {
       RegionInfo info = ProtobufUtil.toRegionInfo(regionManifest.getRegionInfo());
+      hasSplitParents |= info.isSplit();
       if (MobUtils.isMobRegionInfo(info)) {
         mobFiles.addAll(listFiles(info, regionManifest, KeyRange.ALL));
       } else if (!info.isSplit() && RegionReplicaUtil.isDefaultReplica(info)) {
@@ -188,7 +188,7 @@ final class SnapshotFiles {
         .collect(Collectors.toSet());
   }
 
-  private Stream<StoreFile> streamFiles() {
+  Stream<StoreFile> streamFiles() {
     return Stream.concat(
         mobFiles.stream(), regions.values().stream().flatMap(region -> region.files().stream()));
   }
@@ -198,30 +198,26 @@ final class SnapshotFiles {
    * without those that HBase keeps for the table's own links.
    */
   long measureArchivedBytes(List<KeyRange> excludedRanges) throws IOException {
-    Set<String> names =
+    return getFootprint(excludedRanges).measureArchivedBytes(configuration, fileSystem);
+  }
+
+  SnapshotFootprint getFootprint(List<KeyRange> excludedRanges) {
+    return new SnapshotFootprint(
+        table,
         streamFiles()
             .filter(file -> excludedRanges.stream().noneMatch(file.keys()::overlaps))
             .map(file -> file.link().getArchivePath().getName())
-            .collect(Collectors.toCollection(HashSet::new));
-    if (streamFiles().anyMatch(file -> isLinkName(file.name()))) {
-      for (Path root :
-          List.of(CommonFSUtils.getRootDir(configuration), MobUtils.getMobHome(configuration))) {
-        listFilesUnder(fileSystem, CommonFSUtils.getTableDir(root, table)).stream()
-            .map(file -> file.getPath().getName())
-            .filter(SnapshotFiles::isLinkName)
-            .forEach(name -> names.remove(StoreMarker.resolveFileName(name)));
-      }
-    }
+            .collect(Collectors.toSet()),
+        listArchiveDirectories(),
+        streamFiles().anyMatch(file -> isLinkName(file.name())));
+  }
 
-    long bytes = 0;
-    for (Path archive : listArchiveDirectories()) {
-      bytes += measureFiles(fileSystem, archive, names);
-    }
-    return bytes;
+  boolean hasSplitParents() {
+    return hasSplitParents;
   }
 
   /** Whether {@code name} is that of a link, or of a reference to one. */
-  private static boolean isLinkName(String name) {
+  static boolean isLinkName(String name) {
     return name.contains("=");
   }
 
@@ -234,8 +230,7 @@ final class SnapshotFiles {
         .sum();
   }
 
-  private static List<FileStatus> listFilesUnder(FileSystem fileSystem, Path directory)
-      throws IOException {
+  static List<FileStatus> listFilesUnder(FileSystem fileSystem, Path directory) throws IOException {
     FileStatus[] children;
     try {
       children = fileSystem.listStatus(directory);

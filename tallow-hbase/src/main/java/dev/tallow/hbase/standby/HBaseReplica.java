@@ -87,7 +87,7 @@ final class HBaseReplica implements StandbyReplica {
     return session.getSecret();
   }
 
-  private Admin openAdmin() throws IOException {
+  Admin openAdmin() throws IOException {
     return session.getSite().openAdminForDdl();
   }
 
@@ -358,6 +358,7 @@ final class HBaseReplica implements StandbyReplica {
   @Override
   public void dropNamespace() throws IOException {
     loader.dropNamespace(namespace);
+    HBaseStandbySnapshots.deleteSnapshots(site, tenant);
     getPurges().deleteAllPurges();
     deleteRecords();
   }

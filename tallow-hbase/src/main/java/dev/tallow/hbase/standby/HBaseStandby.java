@@ -148,7 +148,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
   }
 
   /** As {@link #claim}; without {@code suspendsAttributes}, the tables stay as clients had them. */
-  StandbyReplica claimFence(TenantId tenant, long epoch, boolean suspendsAttributes)
+  HBaseReplica claimFence(TenantId tenant, long epoch, boolean suspendsAttributes)
       throws IOException {
     HBaseReplica replica =
         new HBaseReplica(acquireSession(tenant.name()), site, tenant, epoch, budget);

@@ -3,7 +3,9 @@ package dev.tallow.plugin.standby;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
@@ -80,6 +82,17 @@ public record AppliedPurge(
               value.getLong()));
     }
     return purges;
+  }
+
+  /** Lists the qualifiers of the tables of {@code namespace} that have a record. */
+  public static Set<String> listTables(Connection connection, String namespace) throws IOException {
+    String prefix = formatPrefix(namespace);
+    Set<String> tables = new HashSet<>();
+    for (Result row : scanRows(connection, prefix)) {
+      String key = Bytes.toString(row.getRow());
+      tables.add(key.substring(prefix.length(), key.lastIndexOf('/')));
+    }
+    return tables;
   }
 
   public static void deleteAll(Connection connection, TableName table) throws IOException {

@@ -127,16 +127,14 @@ final class RegionGate {
 
   private void updateGuard(
       RegionCoprocessorEnvironment region, NamespaceDescriptor namespace, boolean admitsClients) {
-    String timestamp = namespace.getConfigurationValue(Fence.STALE_TIMESTAMP_PROPERTY);
-    if (timestamp == null || !admitsClients) {
+    StaleTombstoneSource source =
+        StaleTombstoneSource.find(namespace, region.getRegion().getTableDescriptor(), isRemoteSite)
+            .orElse(null);
+    if (source == null || !admitsClients) {
       tombstoneGuard = null;
-    } else if (tombstoneGuard == null) {
+    } else if (tombstoneGuard == null || !tombstoneGuard.usesSource(source)) {
       StaleTombstoneGuard guard =
-          new StaleTombstoneGuard(
-              (HRegion) region.getRegion(),
-              region.getConnection(),
-              Long.parseLong(timestamp),
-              isRemoteSite);
+          new StaleTombstoneGuard((HRegion) region.getRegion(), region.getConnection(), source);
       guard.raiseSequenceIds();
       tombstoneGuard = guard;
     }

@@ -42,9 +42,10 @@ import org.apache.hadoop.hbase.util.Pair;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Protects the writes to one region of a former standby from its {@link StaleTombstones}. A write
- * that one would mask is refused with an exception that clients retry. Each refusal requests the
- * flush or compaction that removes the store's stale tombstones, and keeps the others. Thread-safe.
+ * Protects the writes to one region of a former standby, or of its clone, from its {@link
+ * StaleTombstones}. A write that one would mask is refused with an exception that clients retry.
+ * Each refusal requests the flush or compaction that removes the store's stale tombstones, and
+ * keeps the others. Thread-safe.
  */
 final class StaleTombstoneGuard {
   private static final int SCAN_BATCH_SIZE = 100;
@@ -54,7 +55,7 @@ final class StaleTombstoneGuard {
   private final long maxStaleTimestamp;
 
   private final Connection connection;
-  private final boolean isRemoteSite;
+  private final StaleTombstoneSource source;
 
   /** Marks the requests for a compaction of all files that purges no live tombstone. */
   private final CompactionLifeCycleTracker selectiveTracker = new CompactionLifeCycleTracker() {};
@@ -75,12 +76,15 @@ final class StaleTombstoneGuard {
   /** The rows and the lowest timestamp of a file that is about to be loaded. */
   private record FileRange(byte[] family, byte[] firstRow, byte[] lastRow, long minTimestamp) {}
 
-  StaleTombstoneGuard(
-      HRegion region, Connection connection, long maxStaleTimestamp, boolean isRemoteSite) {
+  StaleTombstoneGuard(HRegion region, Connection connection, StaleTombstoneSource source) {
     this.region = region;
     this.connection = connection;
-    this.maxStaleTimestamp = maxStaleTimestamp;
-    this.isRemoteSite = isRemoteSite;
+    this.maxStaleTimestamp = source.maxStaleTimestamp();
+    this.source = source;
+  }
+
+  boolean usesSource(StaleTombstoneSource other) {
+    return source.purgeNames().equals(other.purgeNames());
   }
 
   /** Gives the region's later writes the ids of clients. No write may be running. */
@@ -93,11 +97,7 @@ final class StaleTombstoneGuard {
     if (tombstones == null) {
       RegionInfo info = region.getRegionInfo();
       tombstones =
-          new StaleTombstones(
-                  AppliedPurge.readAll(connection, info.getTable()),
-                  maxStaleTimestamp,
-                  isRemoteSite)
-              .restrictToRows(info.getStartKey(), info.getEndKey());
+          source.readTombstones(connection).restrictToRows(info.getStartKey(), info.getEndKey());
     }
     return tombstones;
   }
@@ -140,7 +140,10 @@ final class StaleTombstoneGuard {
         || (majorTracker.equals(tracker) && request.isAllFiles());
   }
 
-  /** Reads nothing unless {@code mutation} has a put at or below {@code maxStaleTimestamp}. */
+  /**
+   * Reads nothing unless {@code mutation} has a put at or below {@code maxStaleTimestamp}, or
+   * deletes a version of a clone.
+   */
   void checkMutation(Mutation mutation) throws IOException {
     long now = EnvironmentEdgeManager.currentTime();
     for (Map.Entry<byte[], List<Cell>> family : mutation.getFamilyCellMap().entrySet()) {
@@ -150,6 +153,9 @@ final class StaleTombstoneGuard {
                   cell -> !CellUtil.isDelete(cell) && getTimestamp(cell, now) <= maxStaleTimestamp)
               .toList();
       HStore store = region.getStore(family.getKey());
+      if (store != null && ExcessVersions.mayUncoverVersion(region, store, family.getValue())) {
+        throw requestPurge(store, SearchResult.FOUND);
+      }
       if (puts.isEmpty() || store == null) {
         continue;
       }
@@ -295,13 +301,13 @@ final class StaleTombstoneGuard {
     } else if (state == CompactionState.NONE || state == CompactionState.MINOR) {
       region.requestCompaction(
           store.getColumnFamilyDescriptor().getName(),
-          "a tombstone from before the promotion would mask a write",
+          "a cell from before the promotion or restore would affect a write",
           Store.PRIORITY_USER,
           isMajor,
           isMajor ? majorTracker : selectiveTracker);
     }
     return new RegionTooBusyException(
-        "a tombstone from before the promotion of table %s would mask this write; retry after the requested compaction of store %s, for which compactions must be enabled"
+        "a tombstone from before the promotion or restore of table %s would mask this write, or an old version would outlive it; retry after the requested compaction of store %s, for which compactions must be enabled"
             .formatted(store.getTableName(), store));
   }
 }

@@ -62,8 +62,12 @@ final class OpenRestore implements Closeable {
   }
 
   /** Deletes the staging tables, unless this object has. */
-  void deleteStaging() throws IOException {
+  void deleteStaging(@Nullable TableCloner cloner) throws IOException {
     if (!isStagingDeleted) {
+      // First, so that a paused server cannot seal a clone after its snapshot was deleted.
+      if (cloner != null) {
+        cloner.deleteStaging(spec);
+      }
       getTarget().deleteStaging(spec);
       isStagingDeleted = true;
     }

@@ -1,11 +1,13 @@
 package dev.tallow.remote.restore;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tallow.common.store.CommitLog;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * reaches one of {@link #END_STATES}. A finished job never changes, unless it is resumable.
  *
  * @param loadedRanges indexes into the layout's ranges
+ * @param paths the layout's
  */
 public record RestoreJob(
     RestoreStatus.State state,
@@ -24,10 +27,12 @@ public record RestoreJob(
     Set<Integer> loadedRanges,
     long rowCount,
     long rawBytes,
-    @Nullable Finish finish) {
+    @Nullable Finish finish,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TablePath> paths) {
   static final CommitLog.StateMachine<RestoreJob, Change> MACHINE =
       createMachine(
-          new RestoreJob(RestoreStatus.State.RUNNING, Phase.PREPARING, 0, Set.of(), 0, 0, null));
+          new RestoreJob(
+              RestoreStatus.State.RUNNING, Phase.PREPARING, 0, Set.of(), 0, 0, null, List.of()));
 
   /** The change that leads towards the next phase. */
   private static final Map<Phase, Class<? extends Change>> ADVANCING_CHANGES =
@@ -44,9 +49,14 @@ public record RestoreJob(
           Phase.SEALING, Set.of(RestoreStatus.State.FAILED, RestoreStatus.State.CANCELLED),
           Phase.PUBLISHING, Set.of(RestoreStatus.State.FAILED, RestoreStatus.State.COMPLETE));
 
+  /** A stored state may lack {@code paths}. */
+  public RestoreJob {
+    paths = Objects.requireNonNullElse(paths, List.of());
+  }
+
   /** What a running job does. */
   public enum Phase {
-    /** Creates the staging tables. */
+    /** Creates the staging tables, and builds those that are clones. */
     PREPARING,
     /** Every server loads its share of the key ranges. */
     LOADING,
@@ -61,7 +71,14 @@ public record RestoreJob(
   public sealed interface Change {}
 
   /** The staging tables exist. */
-  public record Prepare(int rangeCount) implements Change {}
+  public record Prepare(
+      int rangeCount, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TablePath> paths)
+      implements Change {
+    /** A stored change may lack {@code paths}. */
+    public Prepare {
+      paths = Objects.requireNonNullElse(paths, List.of());
+    }
+  }
 
   /** One key range is in its staging table. */
   public record LoadRange(int index, long rowCount, long rawBytes) implements Change {}
@@ -139,7 +156,8 @@ public record RestoreJob(
         spec.started(),
         finish == null ? null : finish.time(),
         warnings,
-        finish == null ? null : finish.error());
+        finish == null ? null : finish.error(),
+        paths);
   }
 
   private RestoreJob withChange(Change change) {
@@ -149,7 +167,8 @@ public record RestoreJob(
     }
     if (change instanceof Prepare prepare) {
       Phase next = prepare.rangeCount() == 0 ? Phase.SEALING : Phase.LOADING;
-      return new RestoreJob(state, next, prepare.rangeCount(), Set.of(), 0, 0, null);
+      return new RestoreJob(
+          state, next, prepare.rangeCount(), Set.of(), 0, 0, null, prepare.paths());
     }
     if (change instanceof LoadRange load) {
       Set<Integer> loaded = new HashSet<>(loadedRanges);
@@ -161,10 +180,12 @@ public record RestoreJob(
           loaded,
           rowCount + load.rowCount(),
           rawBytes + load.rawBytes(),
-          null);
+          null,
+          paths);
     }
     if (change instanceof Finish end) {
-      return new RestoreJob(end.state(), phase, rangeCount, loadedRanges, rowCount, rawBytes, end);
+      return new RestoreJob(
+          end.state(), phase, rangeCount, loadedRanges, rowCount, rawBytes, end, paths);
     }
     if (change instanceof Resolve resolve && finish != null) {
       return new RestoreJob(
@@ -176,10 +197,11 @@ public record RestoreJob(
           rawBytes,
           resolve.resume()
               ? null
-              : new Finish(phase, state, finish.time(), List.of(), finish.error(), null));
+              : new Finish(phase, state, finish.time(), List.of(), finish.error(), null),
+          paths);
     }
     return new RestoreJob(
-        state, Phase.PUBLISHING, rangeCount, loadedRanges, rowCount, rawBytes, null);
+        state, Phase.PUBLISHING, rangeCount, loadedRanges, rowCount, rawBytes, null, paths);
   }
 
   static CommitLog.StateMachine<RestoreJob, Change> createMachine(RestoreJob initialState) {

@@ -1,5 +1,6 @@
 package dev.tallow.remote.restore;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Lists;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.remote.image.TenantImage;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -15,8 +17,12 @@ import java.util.stream.IntStream;
  * How a restore is divided. It is stored once, so that every server numbers the ranges alike.
  *
  * @param splitKeys the region boundaries of each table of the spec
+ * @param paths of each table of the spec; a clone has no ranges. Empty if no clone was considered.
  */
-public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
+public record RestoreLayout(
+    List<List<byte[]>> splitKeys,
+    List<Range> ranges,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TablePath> paths) {
   private static final long MIN_RANGE_BYTES = 8 << 20;
   private static final int RANGES_PER_THREAD = 2;
 
@@ -25,6 +31,24 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
 
   /** Keeps a region's store files under HBase's default limit for blocking writes. */
   private static final int MAX_RANGES_PER_REGION = 14;
+
+  /** A stored layout may lack {@code paths}. */
+  public RestoreLayout {
+    paths = Objects.requireNonNullElse(paths, List.of());
+  }
+
+  public RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
+    this(splitKeys, ranges, List.of());
+  }
+
+  /** Whether a {@link TableCloner} has built and sealed the table. */
+  public boolean isClone(int tableIndex) {
+    return isClone(paths, tableIndex);
+  }
+
+  private static boolean isClone(List<TablePath> paths, int tableIndex) {
+    return !paths.isEmpty() && paths.get(tableIndex).method() == TablePath.Method.CLONE;
+  }
 
   /** The unit of work. */
   public record Range(int tableIndex, KeyRange rows) {}
@@ -87,13 +111,20 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
 
   /** Divides {@code rows} of each table, finely enough to keep {@code threadCount} threads busy. */
   static RestoreLayout divide(
-      List<TenantImage.TableImage> tables, KeyRange rows, long maxRangeBytes, int threadCount)
+      List<TenantImage.TableImage> tables,
+      List<TablePath> paths,
+      KeyRange rows,
+      long maxRangeBytes,
+      int threadCount)
       throws IOException {
     // More bytes than this many ranges hold would not change rangeBytes.
     long maxCount = (maxRangeBytes / MIN_RANGE_BYTES + 1) * threadCount * RANGES_PER_THREAD;
     long totalBytes = 0;
-    for (TenantImage.TableImage table : tables) {
-      totalBytes += MIN_RANGE_BYTES * table.divide(rows, MIN_RANGE_BYTES, maxCount).size();
+    for (int index = 0; index < tables.size(); index++) {
+      if (!isClone(paths, index)) {
+        totalBytes +=
+            MIN_RANGE_BYTES * tables.get(index).divide(rows, MIN_RANGE_BYTES, maxCount).size();
+      }
     }
     long rangeBytes =
         Math.min(
@@ -101,13 +132,16 @@ public record RestoreLayout(List<List<byte[]>> splitKeys, List<Range> ranges) {
     List<List<byte[]>> splitKeys = new ArrayList<>();
     List<Range> ranges = new ArrayList<>();
     for (int index = 0; index < tables.size(); index++) {
-      List<KeyRange> tableRanges = tables.get(index).divide(rows, rangeBytes, Long.MAX_VALUE);
+      List<KeyRange> tableRanges =
+          isClone(paths, index)
+              ? List.of()
+              : tables.get(index).divide(rows, rangeBytes, Long.MAX_VALUE);
       for (KeyRange range : tableRanges) {
         ranges.add(new Range(index, range));
       }
       splitKeys.add(selectSplitKeys(tables.get(index).getSplitKeys(), rows, tableRanges));
     }
-    return new RestoreLayout(splitKeys, ranges);
+    return new RestoreLayout(splitKeys, ranges, paths);
   }
 
   /** Keeps the source's boundaries, and adds more where a region has grown since they were read. */

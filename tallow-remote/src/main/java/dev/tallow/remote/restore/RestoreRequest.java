@@ -1,5 +1,6 @@
 package dev.tallow.remote.restore;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TenantId;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  *     what the source showed at the cut however old it is.
  * @param allowSuspect whether the cut may be one that a full or a drill has withdrawn
  * @param allowOtherTenant whether {@code toNamespace} may belong to another tenant
+ * @param fromRepository whether no table may be a clone of a standby snapshot
  */
 public record RestoreRequest(
     String tenant,
@@ -28,7 +30,8 @@ public record RestoreRequest(
     boolean keepTtl,
     Site site,
     boolean allowSuspect,
-    boolean allowOtherTenant) {
+    boolean allowOtherTenant,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fromRepository) {
   /** The cluster that receives the tables, or the kind of files that do. */
   public enum Site {
     REMOTE,
@@ -55,6 +58,34 @@ public record RestoreRequest(
     }
   }
 
+  /** Creates a request that allows clones. */
+  public RestoreRequest(
+      String tenant,
+      @Nullable String backupId,
+      @Nullable Long time,
+      String toNamespace,
+      @Nullable String table,
+      @Nullable String toTable,
+      KeyRange rows,
+      boolean keepTtl,
+      Site site,
+      boolean allowSuspect,
+      boolean allowOtherTenant) {
+    this(
+        tenant,
+        backupId,
+        time,
+        toNamespace,
+        table,
+        toTable,
+        rows,
+        keepTtl,
+        site,
+        allowSuspect,
+        allowOtherTenant,
+        false);
+  }
+
   /** Creates a request for a cut that is not suspect. */
   public RestoreRequest(
       String tenant,
@@ -67,6 +98,11 @@ public record RestoreRequest(
       boolean keepTtl,
       Site site) {
     this(tenant, backupId, time, toNamespace, table, toTable, rows, keepTtl, site, false, false);
+  }
+
+  /** Whether the restore tests the repository. */
+  public boolean targetsDrill() {
+    return toNamespace.startsWith(DrillRunner.NAMESPACE_PREFIX);
   }
 
   /** Whether the cut is the newest restorable point. */
@@ -87,6 +123,7 @@ public record RestoreRequest(
         keepTtl,
         site,
         allowSuspect,
-        allowOtherTenant);
+        allowOtherTenant,
+        fromRepository);
   }
 }

@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one server's share of the restore jobs. The owner of a job moves it through its phases, and
@@ -41,6 +42,7 @@ public final class RestoreRunner {
   private final RestoreContext context;
   private final RestoreStore store;
   private final Executor readExecutor;
+  private final @Nullable TableCloner cloner;
   private final JobDeadlines deadlines;
   private final Map<String, OpenRestore> openJobs = new ConcurrentHashMap<>();
   private final Map<Step, Failures> failures = new ConcurrentHashMap<>();
@@ -55,8 +57,15 @@ public final class RestoreRunner {
     RestoreJob.Change run() throws IOException;
   }
 
-  /** {@code readExecutor} reads the indexes of a log's parts. */
+  /** Restores only from the repository. */
   public RestoreRunner(RestoreContext context, Executor readExecutor) {
+    this(context, readExecutor, null);
+  }
+
+  /** {@code readExecutor} reads the indexes of a log's parts. */
+  public RestoreRunner(
+      RestoreContext context, Executor readExecutor, @Nullable TableCloner cloner) {
+    this.cloner = cloner;
     this.readExecutor = readExecutor;
     this.context = context;
     this.store = context.store();
@@ -262,10 +271,15 @@ public final class RestoreRunner {
   private RestoreJob.Change prepare(OpenRestore restore) throws IOException {
     Settings settings = context.settings().get();
     RestoreSpec spec = restore.getSpec();
+    List<TablePath> paths =
+        cloner == null || store.hasLayout(spec.id())
+            ? List.of()
+            : cloner.cloneTables(spec, restore.listTables());
     store.createLayout(
         spec.id(),
         RestoreLayout.divide(
             restore.listTables(),
+            paths,
             spec.request().rows(),
             settings.get(RestoreSettings.RANGE_SIZE),
             settings.get(RestoreSettings.THREADS) * context.ownership().getMembers().size()));
@@ -277,8 +291,8 @@ public final class RestoreRunner {
             spec.request().toNamespace(),
             spec.tables().stream().map(RestoreSpec.Table::target).toList(),
             layout.splitKeys().stream().mapToInt(keys -> keys.size() + 1).sum());
-    restore.getTarget().prepare(spec, restore.listTables(), layout.splitKeys());
-    return new RestoreJob.Prepare(layout.ranges().size());
+    restore.getTarget().prepare(spec, restore.listTables(), layout);
+    return new RestoreJob.Prepare(layout.ranges().size(), layout.paths());
   }
 
   private RestoreJob.Change loadCells(OpenRestore restore, int index) throws IOException {
@@ -387,10 +401,10 @@ public final class RestoreRunner {
       restore.getCatalog().unpin(spec.id());
     } catch (IOException e) {
       OverflowPromotions.requireLackOfSpace(e);
-      restore.deleteStaging();
+      restore.deleteStaging(cloner);
       return;
     }
-    restore.deleteStaging();
+    restore.deleteStaging(cloner);
     store.retire(spec);
     closeJob(spec.id());
   }

@@ -78,6 +78,13 @@ public final class RestoreStore {
     }
   }
 
+  boolean hasLayout(String id) throws IOException {
+    return getLog(id) instanceof RelocatableJob job
+        ? job.findLayout().isPresent()
+        : directory.selectStorage(id).objects().list(directory.getJobPath(id)).stream()
+            .anyMatch(entry -> entry.name().equals("layout"));
+  }
+
   RestoreLayout readLayout(String id) throws IOException {
     return getLog(id) instanceof RelocatableJob job
         ? job.findLayout().orElseThrow(() -> createMissingError(id, "layout"))
@@ -107,7 +114,7 @@ public final class RestoreStore {
 
   /** Keeps only what the job's status needs, and the plan of a drill, which deletes it. */
   void retire(RestoreSpec spec) throws IOException {
-    if (!spec.request().toNamespace().startsWith(DrillRunner.NAMESPACE_PREFIX)) {
+    if (!spec.request().targetsDrill()) {
       deletePlan(spec.id());
     }
     directory.selectStorage(spec.id()).objects().delete(directory.getPath(spec.id(), "layout"));

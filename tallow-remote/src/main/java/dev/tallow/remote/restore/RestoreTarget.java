@@ -41,6 +41,15 @@ public interface RestoreTarget {
       List<List<byte[]>> splitKeys)
       throws IOException;
 
+  /**
+   * Creates the staging tables of {@code layout}. Only a target that has clones must omit those.
+   */
+  default void prepare(
+      RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables, RestoreLayout layout)
+      throws IOException {
+    prepare(spec, tables, layout.splitKeys());
+  }
+
   /** Loads canonical cells into a staging table, and closes them. */
   Totals load(RestoreSpec spec, int tableIndex, CellCursor cells) throws IOException;
 

@@ -51,7 +51,7 @@ public record StandbyStatus(long syncPoint, long retainedBytes) {
   }
 
   /** Returns the watermark extended over the idle log that follows it, or zero. */
-  static long computeAppliedTime(CatalogState catalog) {
+  public static long computeAppliedTime(CatalogState catalog) {
     long time = catalog.standby().watermark();
     if (catalog.standby().phase() == StandbyState.Phase.FOLLOWING) {
       for (Segment segment : catalog.listSegments(time, Long.MAX_VALUE)) {

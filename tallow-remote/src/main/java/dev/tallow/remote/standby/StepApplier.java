@@ -119,7 +119,7 @@ final class StepApplier {
     }
   }
 
-  private StandbyState.Tombstones applyCells(
+  StandbyState.Tombstones applyCells(
       List<FollowedTable> tables, StandbyState.Tombstones before, UnindexedPuts unindexedPuts)
       throws IOException {
     Settings settings = context.settings().get();

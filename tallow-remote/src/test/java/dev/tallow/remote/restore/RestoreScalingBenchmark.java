@@ -59,7 +59,8 @@ final class RestoreScalingBenchmark {
     RestorePlan plan = new RestorePlan(catalog.getTenant(), full, log, log.size() + 1L, List.of());
     long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
     try (TenantImage image = TenantImages.open(storage, catalog, plan)) {
-      RestoreLayout layout = RestoreLayout.divide(image.getTables(), KeyRange.ALL, 256 << 20, 48);
+      RestoreLayout layout =
+          RestoreLayout.divide(image.getTables(), List.of(), KeyRange.ALL, 256 << 20, 48);
       long cpuNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() - startNanos;
       System.gc();
       System.out.printf(

@@ -7,19 +7,24 @@ import dev.tallow.operations.status.Times;
 import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreStatus;
+import dev.tallow.remote.restore.TablePath;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A {@link RestoreStatus} as the API and the CLI show it. */
+/**
+ * A {@link RestoreStatus} as the API and the CLI show it.
+ *
+ * @param rowCount null if a table is a clone, whose rows nothing reads
+ */
 public record RestoreView(
     Instant cut,
     @Nullable Long cutUncertaintyMillis,
     RestoreRequest.@Nullable Site site,
     String namespace,
     List<String> tables,
-    long rowCount,
+    @Nullable Long rowCount,
     String id,
     String tenant,
     RestoreStatus.State state,
@@ -30,7 +35,8 @@ public record RestoreView(
     Instant started,
     @Nullable Instant finished,
     List<String> warnings,
-    @Nullable String error) {
+    @Nullable String error,
+    @Nullable List<TablePath> paths) {
 
   /** The cluster that receives the tables. */
   public enum TargetSite {
@@ -54,7 +60,8 @@ public record RestoreView(
       @Nullable TargetSite site,
       // A server of an earlier release refuses a field that it does not know.
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowSuspect,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowOtherTenant) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean allowOtherTenant,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fromRepository) {
     public Request {
       if (tenant == null || toNamespace == null) {
         throw new ConfigException(
@@ -138,7 +145,9 @@ public record RestoreView(
         job.site(),
         job.namespace(),
         job.tables(),
-        job.rowCount(),
+        job.paths().stream().anyMatch(path -> path.method() == TablePath.Method.CLONE)
+            ? null
+            : Long.valueOf(job.rowCount()),
         job.id(),
         job.tenant(),
         job.state(),
@@ -149,6 +158,7 @@ public record RestoreView(
         Instant.ofEpochMilli(job.started()),
         Times.toInstant(job.finished()),
         job.warnings(),
-        job.error());
+        job.error(),
+        job.paths());
   }
 }

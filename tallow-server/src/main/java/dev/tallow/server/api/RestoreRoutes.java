@@ -151,7 +151,8 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
         request.keepTtl(),
         request.site(),
         request.allowSuspect(),
-        false);
+        false,
+        request.fromRepository());
   }
 
   private static RestoreRequest convertRequest(RestoreView.Request body) {
@@ -175,7 +176,8 @@ record RestoreRoutes(RestoreService restores, Catalog catalog) {
               ? RestoreRequest.Site.SOURCE
               : RestoreRequest.Site.REMOTE,
           body.allowSuspect(),
-          body.allowOtherTenant());
+          body.allowOtherTenant(),
+          body.fromRepository());
     } catch (IllegalArgumentException e) {
       throw new ConfigException("invalid restore: " + e.getMessage());
     }

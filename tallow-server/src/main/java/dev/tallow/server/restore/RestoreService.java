@@ -11,6 +11,7 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.restore.ExportTarget;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.hbase.restore.OrphanedStaging;
+import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.operations.access.AuditLog;
 import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.restore.RestoreContext;
@@ -51,8 +52,14 @@ public final class RestoreService implements Closeable {
   private final TenantRestoreLimit tenantLimit;
   private final AuditLog audit;
   private final Collection<HBaseSite> ownedSites;
+  private final HBaseStandby standby;
 
-  private RestoreService(RestoreContext context, AuditLog audit, Collection<HBaseSite> ownedSites) {
+  private RestoreService(
+      RestoreContext context,
+      AuditLog audit,
+      Collection<HBaseSite> ownedSites,
+      HBaseStandby standby) {
+    this.standby = standby;
     this.ownedSites = ownedSites;
     this.restores = new Restores(context);
     this.tenantLimit = new TenantRestoreLimit(context);
@@ -88,8 +95,12 @@ public final class RestoreService implements Closeable {
                           sites.computeIfAbsent(site, loadSource), sourceDdl, budget);
                   case HFILE_EXPORT, JSONL_EXPORT -> exportTarget;
                 });
+    HBaseStandby standby = new HBaseStandby(context.site());
     RestoreRunner runner =
-        new RestoreRunner(restoreContext, tasks.newExecutor("restore-index", INDEX_THREADS));
+        new RestoreRunner(
+            restoreContext,
+            tasks.newExecutor("restore-index", INDEX_THREADS),
+            CloneService.start(context, standby, restoreContext.store()));
     RestoreScheduler scheduler = new RestoreScheduler(restoreContext, runner, tasks);
     Job listing =
         tasks.repeat(
@@ -109,7 +120,7 @@ public final class RestoreService implements Closeable {
         "restore-orphans",
         () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
         () -> dropOrphanedStaging(context, restoreContext.store()));
-    return new RestoreService(restoreContext, audit, sites.values());
+    return new RestoreService(restoreContext, audit, sites.values(), standby);
   }
 
   /** One server does this. Other jobs report that HBase is down. */
@@ -170,6 +181,7 @@ public final class RestoreService implements Closeable {
 
   @Override
   public void close() throws IOException {
+    standby.close();
     for (HBaseSite site : ownedSites) {
       site.close();
     }

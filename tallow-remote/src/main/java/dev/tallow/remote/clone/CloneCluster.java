@@ -1,0 +1,35 @@
+package dev.tallow.remote.clone;
+
+import dev.tallow.remote.image.TenantImage;
+import dev.tallow.remote.restore.RestoreSpec;
+import dev.tallow.remote.standby.StandbyReplica;
+import java.io.Closeable;
+import java.io.IOException;
+
+/** Clones standby snapshots for the restores to the remote site. */
+public interface CloneCluster {
+  /** Creates a fenced staging namespace that no other attempt at the job uses. */
+  Staging createStaging(RestoreSpec spec) throws IOException;
+
+  /** Drops the namespaces that {@link #createStaging} made for the job {@code jobId}. */
+  void deleteStaging(String jobId) throws IOException;
+
+  /**
+   * One attempt's namespace. A table has its source's qualifier there. Indexes follow the spec.
+   * Thread-safe; a {@link dev.tallow.common.model.RefusedException} names an obstacle.
+   */
+  interface Staging extends Closeable {
+    StandbyReplica getReplica();
+
+    /** Creates the table as a clone of {@code snapshot}, with its recorded purges. */
+    void cloneSnapshot(int tableIndex, StandbySnapshot snapshot) throws IOException;
+
+    /**
+     * Freezes the table for the job's publication.
+     *
+     * @param maxStaleTimestamp bounds the stale tombstones, which must mask no client's write
+     */
+    void sealTable(int tableIndex, TenantImage.TableDefinition definition, long maxStaleTimestamp)
+        throws IOException;
+  }
+}

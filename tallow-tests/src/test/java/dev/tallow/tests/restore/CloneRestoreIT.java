@@ -1,0 +1,265 @@
+package dev.tallow.tests.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tallow.common.model.TenantId;
+import dev.tallow.devcluster.ClusterSpec;
+import dev.tallow.devcluster.Site;
+import dev.tallow.hbase.standby.HBaseStandbySnapshots;
+import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.clone.SnapshotCluster;
+import dev.tallow.remote.clone.StandbySnapshot;
+import dev.tallow.remote.standby.StandbyStatus;
+import dev.tallow.tests.harness.ClusterFixture;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.util.Bytes;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A restore that clones a snapshot of the standby equals one from the repository. */
+class CloneRestoreIT {
+  private static final String THRESHOLD = "restore.snapshot-threshold";
+  private static final String CAP = "restore.snapshot-cap-percent";
+  private static final String NO_CAP = "1000000";
+
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      new ClusterFixture(
+          new ClusterSpec()
+              .withSetting("full.snapshot-pause", "1s")
+              .withSetting("restore.snapshot-interval", "2s")
+              .withSetting(CAP, NO_CAP));
+
+  private static final long SEED = Long.getLong("history.seed", 1);
+  private static RestoreClient client;
+  private static Connection source;
+  private static SnapshotCluster snapshots;
+
+  @BeforeAll
+  static void openClients() throws IOException {
+    client = FIXTURE.registerClient(new RestoreClient(FIXTURE.getCluster()));
+    source = FIXTURE.getConnection(Site.SOURCE);
+    snapshots =
+        new HBaseStandbySnapshots(client.getSite(), client.getContext().storage().documents());
+  }
+
+  @Test
+  void clonesEqualRestoresFromTheRepositoryAlsoAfterLaterWrites() throws Exception {
+    TableName table = TableName.valueOf("history", "t");
+    RandomHistory history = new RandomHistory(source, table, SEED);
+    TableDescriptor descriptor = createDescriptor(history);
+    List<Long> cuts = new ArrayList<>();
+    try (Admin admin = source.getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create("history").build());
+      admin.createTable(descriptor, new byte[][] {Bytes.toBytes(RandomHistory.formatRow(60))});
+      history.mutate(3);
+      waitForRestorableCut(table);
+      history.mutate(3);
+      history.flush(admin);
+      history.compact(admin);
+      history.mutate(2);
+      takeSnapshotDuringWrites(table, history);
+      cuts.add(waitForRestorableCut(table));
+      history.mutate(3);
+      history.flush(admin);
+      history.compact(admin);
+      history.mutate(3, 2);
+      cuts.add(waitForRestorableCut(table));
+      takeSnapshotDuringWrites(table, history);
+      history.flush(admin);
+      history.compactDuringScans(admin);
+      history.mutate(1);
+      cuts.add(waitForRestorableCut(table));
+    }
+    List<RestorePair> pairs = new ArrayList<>();
+    for (long cut : cuts) {
+      pairs.add(new RestorePair(client, table, cut, "cut" + pairs.size()));
+    }
+    List<Put> probes = history.createProbes(descriptor);
+    List<Long> timestamps =
+        probes.stream()
+            .map(put -> put.getFamilyCellMap().firstEntry().getValue().get(0).getTimestamp())
+            .distinct()
+            .sorted()
+            .skip(2)
+            .toList();
+    for (RestorePair pair : pairs) {
+      pair.assertCloned();
+      pair.assertEqualCells("as restored");
+      pair.assertEqualTimeRanges(timestamps);
+      if (pairs.indexOf(pair) == SEED % pairs.size()) {
+        pair.writeToBoth(pair.createVersionDeletes());
+        pair.assertEqualCells("after version deletes");
+      }
+      pair.writeToBoth(probes);
+      pair.assertEqualCells("after backdated puts");
+      pair.assertEqualAfterCompaction();
+    }
+    dropTable(table);
+  }
+
+  /** Keeps the families with HBase's default rules, and adds one that keeps every version. */
+  private static TableDescriptor createDescriptor(RandomHistory history) {
+    TableDescriptor all = history.createDescriptor();
+    TableDescriptorBuilder table = TableDescriptorBuilder.newBuilder(all);
+    Stream.of(all.getColumnFamilies())
+        .filter(family -> !Set.of("one", "two").contains(family.getNameAsString()))
+        .forEach(family -> table.removeColumnFamily(family.getName()));
+    return table
+        .setColumnFamily(
+            RandomHistory.createFamily("all", RandomHistory.TIMESTAMP_COUNT)
+                .setBlocksize(8 << 20)
+                .build())
+        .build();
+  }
+
+  @Test
+  void otherTablesUseTheRepositoryAndSnapshotsStayUnderTheirCap() throws Exception {
+    TableName plain = TableName.valueOf("mixed", "plain");
+    TableName tagged = TableName.valueOf("mixed", "tagged");
+    TableName expiring = TableName.valueOf("mixed", "expiring");
+    try (Admin admin = source.getAdmin()) {
+      admin.createNamespace(NamespaceDescriptor.create("mixed").build());
+      for (TableName table : List.of(plain, tagged, expiring)) {
+        ColumnFamilyDescriptorBuilder family = RandomHistory.createFamily("f", 1);
+        admin.createTable(
+            TableDescriptorBuilder.newBuilder(table)
+                .setColumnFamily(
+                    (table.equals(expiring) ? family.setTimeToLive(86_400) : family).build())
+                .build());
+        putRow(table, new Put(Bytes.toBytes("first")));
+      }
+    }
+    putRow(tagged, new Put(Bytes.toBytes("tagged")).setTTL(86_400_000));
+    waitForRestorableCut(plain);
+    FIXTURE.getCluster().updateSetting(THRESHOLD, "1B");
+    String firstName = waitForSnapshot(plain);
+    FIXTURE.getCluster().updateSetting(THRESHOLD, "1TB");
+    putRow(plain, new Put(Bytes.toBytes("second")));
+    String cut = Long.toString(waitForRestorableCut(plain));
+
+    JsonNode job =
+        FIXTURE.runJson("restore", "mixed", "--time", cut, "--to-namespace", "mixed_copy");
+    assertThat(job.path("row_count").isNumber()).isFalse();
+    assertThat(FIXTURE.runCommand("restores", "show", job.get("id").asText()).stdout())
+        .contains("plain: clone of a standby snapshot", "expiring, tagged: repository, because");
+    for (TableName table : List.of(plain, tagged, expiring)) {
+      assertThat(
+              scanTable(Site.REMOTE, TableName.valueOf("mixed_copy", table.getQualifierAsString())))
+          .isEqualTo(scanTable(Site.SOURCE, table));
+    }
+
+    FIXTURE.getCluster().updateSetting(CAP, "50");
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      await()
+          .atMost(RestoreClient.TIMEOUT)
+          .until(
+              () -> {
+                admin.flush(plain);
+                admin.majorCompact(plain);
+                return !snapshots.listSnapshotNames().contains(firstName);
+              });
+    } finally {
+      FIXTURE.getCluster().updateSetting(CAP, NO_CAP);
+    }
+    assertThat(scanTable(Site.REMOTE, TableName.valueOf("mixed_copy", "plain")))
+        .isEqualTo(scanTable(Site.SOURCE, plain));
+    for (TableName table : List.of(plain, tagged, expiring)) {
+      dropTable(table);
+    }
+  }
+
+  private static List<String> scanTable(Site site, TableName table) throws IOException {
+    return RestoreClient.scanCells(FIXTURE.getConnection(site), table, new Scan());
+  }
+
+  private static void putRow(TableName name, Put put) throws IOException {
+    try (Table table = source.getTable(name)) {
+      table.put(put.addColumn(Bytes.toBytes("f"), Bytes.toBytes("q"), put.getRow()));
+    }
+  }
+
+  /** Drops {@code table} at the source, and waits until its snapshots are deleted. */
+  private static void dropTable(TableName table) throws IOException {
+    try (Admin admin = source.getAdmin()) {
+      admin.disableTable(table);
+      admin.deleteTable(table);
+    }
+    await().atMost(RestoreClient.TIMEOUT).until(() -> findSnapshot(table, 0).isEmpty());
+  }
+
+  /** Lets the servers take snapshots, and writes until one is taken. */
+  private static void takeSnapshotDuringWrites(TableName table, RandomHistory history)
+      throws IOException {
+    long startTime = System.currentTimeMillis();
+    FIXTURE.getCluster().updateSetting(THRESHOLD, "1B");
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .pollInterval(Duration.ofMillis(500))
+        .until(
+            () -> {
+              history.mutate(1);
+              return findSnapshot(table, startTime).isPresent();
+            });
+    FIXTURE.getCluster().updateSetting(THRESHOLD, "1TB");
+  }
+
+  private static String waitForSnapshot(TableName table) {
+    return await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> findSnapshot(table, 0), Optional::isPresent)
+        .orElseThrow()
+        .name();
+  }
+
+  private static Optional<StandbySnapshot> findSnapshot(TableName table, long minTime)
+      throws IOException {
+    return snapshots.listRecords(waitForTenant(table)).stream()
+        .filter(snapshot -> snapshot.table().equals(table.getQualifierAsString()))
+        .filter(snapshot -> snapshot.takenTime() >= minTime)
+        .findAny();
+  }
+
+  private static TenantId waitForTenant(TableName table) {
+    Catalog catalog = client.getContext().catalog();
+    return await()
+        .atMost(RestoreClient.TIMEOUT)
+        .pollDelay(Duration.ZERO)
+        .until(() -> catalog.findTenant(table.getNamespaceAsString()), Optional::isPresent)
+        .orElseThrow();
+  }
+
+  /** Returns the present time, once it is restorable and at the standby. */
+  private static long waitForRestorableCut(TableName table) {
+    long time = System.currentTimeMillis();
+    var catalog = client.getContext().catalog().open(waitForTenant(table));
+    await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(
+            catalog::refresh,
+            state ->
+                Chains.findNewestWindow(state).filter(window -> window.to() >= time).isPresent()
+                    && StandbyStatus.compute(state).syncPoint() >= time);
+    return time;
+  }
+}
