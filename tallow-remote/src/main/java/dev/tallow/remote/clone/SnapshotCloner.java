@@ -112,7 +112,7 @@ public record SnapshotCloner(
 
   private static RefusedException refuseWithoutSnapshot() {
     return new RefusedException(
-        "the standby has no snapshot of the table from before the cut; tables below %s get none"
+        "the standby has no snapshot of the table from before the cut; a table gets none if it is below %s, or has TTLs, KEEP_DELETED_CELLS, NEW_VERSION_BEHAVIOR or MOB"
             .formatted(RestoreSettings.SNAPSHOT_THRESHOLD.key()));
   }
 

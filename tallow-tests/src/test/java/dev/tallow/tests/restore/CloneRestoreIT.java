@@ -78,15 +78,13 @@ class CloneRestoreIT {
       history.flush(admin);
       history.compact(admin);
       history.mutate(2);
-      takeSnapshotDuringWrites(table, history);
-      cuts.add(waitForRestorableCut(table));
+      cuts.add(writeDuringSnapshots(table, history));
       history.mutate(3);
       history.flush(admin);
       history.compact(admin);
       history.mutate(3, 2);
       cuts.add(waitForRestorableCut(table));
-      takeSnapshotDuringWrites(table, history);
-      history.flush(admin);
+      writeDuringSnapshots(table, history); history.flush(admin);
       history.compactDuringScans(admin);
       history.mutate(1);
       cuts.add(waitForRestorableCut(table));
@@ -153,7 +151,7 @@ class CloneRestoreIT {
     putRow(tagged, new Put(Bytes.toBytes("tagged")).setTTL(86_400_000));
     waitForRestorableCut(plain);
     FIXTURE.getCluster().updateSetting(THRESHOLD, "1B");
-    String firstName = waitForSnapshot(plain);
+    String firstName = waitForSnapshot(plain, 0);
     FIXTURE.getCluster().updateSetting(THRESHOLD, "1TB");
     putRow(plain, new Put(Bytes.toBytes("second")));
     String cut = Long.toString(waitForRestorableCut(plain));
@@ -161,8 +159,8 @@ class CloneRestoreIT {
     JsonNode job =
         FIXTURE.runJson("restore", "mixed", "--time", cut, "--to-namespace", "mixed_copy");
     assertThat(job.path("row_count").isNumber()).isFalse();
-    assertThat(FIXTURE.runCommand("restores", "show", job.get("id").asText()).stdout())
-        .contains("plain: clone of a standby snapshot", "expiring, tagged: repository, because");
+assertThat(job.get("paths")).extracting(path -> path.get("table").asText() + " " + path.get("method").asText())
+ .containsExactly("expiring repository", "plain clone", "tagged repository");
     for (TableName table : List.of(plain, tagged, expiring)) {
       assertThat(
               scanTable(Site.REMOTE, TableName.valueOf("mixed_copy", table.getQualifierAsString())))
@@ -208,29 +206,23 @@ class CloneRestoreIT {
     await().atMost(RestoreClient.TIMEOUT).until(() -> findSnapshot(table, 0).isEmpty());
   }
 
-  /** Lets the servers take snapshots, and writes until one is taken. */
-  private static void takeSnapshotDuringWrites(TableName table, RandomHistory history)
-      throws IOException {
-    long startTime = System.currentTimeMillis();
-    FIXTURE.getCluster().updateSetting(THRESHOLD, "1B");
-    await()
-        .atMost(RestoreClient.TIMEOUT)
-        .pollInterval(Duration.ofMillis(500))
-        .until(
-            () -> {
-              history.mutate(1);
-              return findSnapshot(table, startTime).isPresent();
-            });
-    FIXTURE.getCluster().updateSetting(THRESHOLD, "1TB");
-  }
+/** Returns a cut directly after writes during which the servers take snapshots. */
+private static long writeDuringSnapshots(TableName table, RandomHistory history) throws IOException, InterruptedException {
+ long startTime = System.currentTimeMillis();
+ FIXTURE.getCluster().updateSetting(THRESHOLD, "1B");
+ waitForSnapshot(table, startTime);
+ for (int round = 0; round < 4; round++) {
+  history.mutate(1);
+  waitForRestorableCut(table);
+ }
+ FIXTURE.getCluster().updateSetting(THRESHOLD, "1TB");
+ history.mutate(1);
+ return waitForRestorableCut(table);
+}
 
-  private static String waitForSnapshot(TableName table) {
-    return await()
-        .atMost(RestoreClient.TIMEOUT)
-        .until(() -> findSnapshot(table, 0), Optional::isPresent)
-        .orElseThrow()
-        .name();
-  }
+private static String waitForSnapshot(TableName table, long minTime) {
+ return await().atMost(RestoreClient.TIMEOUT).until(() -> findSnapshot(table, minTime), Optional::isPresent).orElseThrow().name();
+}
 
   private static Optional<StandbySnapshot> findSnapshot(TableName table, long minTime)
       throws IOException {
