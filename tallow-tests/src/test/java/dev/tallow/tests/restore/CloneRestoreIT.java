@@ -84,7 +84,8 @@ class CloneRestoreIT {
       history.compact(admin);
       history.mutate(3, 2);
       cuts.add(waitForRestorableCut(table));
-      writeDuringSnapshots(table, history); history.flush(admin);
+      writeDuringSnapshots(table, history);
+      history.flush(admin);
       history.compactDuringScans(admin);
       history.mutate(1);
       cuts.add(waitForRestorableCut(table));
@@ -159,8 +160,9 @@ class CloneRestoreIT {
     JsonNode job =
         FIXTURE.runJson("restore", "mixed", "--time", cut, "--to-namespace", "mixed_copy");
     assertThat(job.path("row_count").isNumber()).isFalse();
-assertThat(job.get("paths")).extracting(path -> path.get("table").asText() + " " + path.get("method").asText())
- .containsExactly("expiring repository", "plain clone", "tagged repository");
+    assertThat(job.get("paths"))
+        .extracting(path -> path.get("table").asText() + " " + path.get("method").asText())
+        .containsExactly("expiring repository", "plain clone", "tagged repository");
     for (TableName table : List.of(plain, tagged, expiring)) {
       assertThat(
               scanTable(Site.REMOTE, TableName.valueOf("mixed_copy", table.getQualifierAsString())))
@@ -206,23 +208,28 @@ assertThat(job.get("paths")).extracting(path -> path.get("table").asText() + " "
     await().atMost(RestoreClient.TIMEOUT).until(() -> findSnapshot(table, 0).isEmpty());
   }
 
-/** Returns a cut directly after writes during which the servers take snapshots. */
-private static long writeDuringSnapshots(TableName table, RandomHistory history) throws IOException, InterruptedException {
- long startTime = System.currentTimeMillis();
- FIXTURE.getCluster().updateSetting(THRESHOLD, "1B");
- waitForSnapshot(table, startTime);
- for (int round = 0; round < 4; round++) {
-  history.mutate(1);
-  waitForRestorableCut(table);
- }
- FIXTURE.getCluster().updateSetting(THRESHOLD, "1TB");
- history.mutate(1);
- return waitForRestorableCut(table);
-}
+  /** Returns a cut directly after writes during which the servers take snapshots. */
+  private static long writeDuringSnapshots(TableName table, RandomHistory history)
+      throws IOException, InterruptedException {
+    long startTime = System.currentTimeMillis();
+    FIXTURE.getCluster().updateSetting(THRESHOLD, "1B");
+    waitForSnapshot(table, startTime);
+    for (int round = 0; round < 4; round++) {
+      history.mutate(1);
+      waitForRestorableCut(table);
+    }
+    FIXTURE.getCluster().updateSetting(THRESHOLD, "1TB");
+    history.mutate(1);
+    return waitForRestorableCut(table);
+  }
 
-private static String waitForSnapshot(TableName table, long minTime) {
- return await().atMost(RestoreClient.TIMEOUT).until(() -> findSnapshot(table, minTime), Optional::isPresent).orElseThrow().name();
-}
+  private static String waitForSnapshot(TableName table, long minTime) {
+    return await()
+        .atMost(RestoreClient.TIMEOUT)
+        .until(() -> findSnapshot(table, minTime), Optional::isPresent)
+        .orElseThrow()
+        .name();
+  }
 
   private static Optional<StandbySnapshot> findSnapshot(TableName table, long minTime)
       throws IOException {
