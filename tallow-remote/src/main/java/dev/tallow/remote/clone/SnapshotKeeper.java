@@ -9,6 +9,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.standby.LogReplay;
+import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -44,6 +45,7 @@ public final class SnapshotKeeper {
   private static final Duration MAX_LAG = Duration.ofSeconds(30);
 
   private final SnapshotCluster cluster;
+  private final StandbyCluster standbys;
   private final Catalog catalog;
   private final Ownership ownership;
   private final Supplier<Settings> settings;
@@ -54,11 +56,13 @@ public final class SnapshotKeeper {
 
   public SnapshotKeeper(
       SnapshotCluster cluster,
+      StandbyCluster standbys,
       Catalog catalog,
       Ownership ownership,
       Supplier<Settings> settings,
       InstantSource clock) {
     this.cluster = cluster;
+    this.standbys = standbys;
     this.catalog = catalog;
     this.ownership = ownership;
     this.settings = settings;
@@ -221,6 +225,7 @@ public final class SnapshotKeeper {
     long takenTime = clock.millis();
     // The applier writes nothing beyond the log.
     long to = tenantCatalog.refresh().logEnd();
+    requireIntactCopy(tenantCatalog.getTenant(), before, table);
     CatalogState after = waitUntilApplied(tenantCatalog, to);
     StandbySnapshot snapshot =
         new StandbySnapshot(
@@ -247,6 +252,24 @@ public final class SnapshotKeeper {
       cluster.storeRecord(snapshot);
     }
     return obstacle;
+  }
+
+  /** The catalog learns of a lost file or a rollback of the standby only after two checks. */
+  private void requireIntactCopy(TenantId tenant, CatalogState before, String table)
+      throws IOException {
+    long expectedMark = before.standby().replica().mark();
+    if (standbys
+        .inspect(tenant.name())
+        .filter(
+            holder -> holder.incarnation() == tenant.incarnation() && holder.mark() >= expectedMark)
+        .isEmpty()) {
+      throw new IOException(
+          "the standby lacks the mark " + expectedMark + ", so it has lost writes");
+    }
+    Optional<StandbyCluster.UnreadableFile> unreadable = standbys.scrubTable(tenant.name(), table);
+    if (unreadable.isPresent()) {
+      throw new IOException(unreadable.get().message());
+    }
   }
 
   /** Returns the last state, also after the timeout. */

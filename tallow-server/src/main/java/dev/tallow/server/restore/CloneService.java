@@ -36,7 +36,12 @@ final class CloneService {
     HBaseCloneCluster clones = new HBaseCloneCluster(standby);
     SnapshotKeeper keeper =
         new SnapshotKeeper(
-            snapshots, context.catalog(), context.ownership(), context.settings(), context.clock());
+            snapshots,
+            standby,
+            context.catalog(),
+            context.ownership(),
+            context.settings(),
+            context.clock());
     tasks.repeat("standby-snapshots", keeper::getPassDelay, () -> runAndLog(keeper::runPass));
     tasks.repeat(
         "clone-orphans",
