@@ -1,0 +1,37 @@
+# Restores that clone a standby snapshot
+
+## Problem
+
+A restore rewrote its table: 16 core-s/GB against a roofline of about 11, and three hours for 10 TB by extrapolation. A prototype that cloned a snapshot of the
+standby and replayed 10 MB took 3 s at 1 GB and at 8 GB, but compared only the visible cells. As the default path, a clone must equal a restore from the repository, also after later writes. A standby's files are not that table:
+
+| the standby has | a plain clone then |
+| --- | --- |
+| tombstones that the source has purged | masks a later backdated put, which the repository's restore shows |
+| overwritten versions in older files | returns them to a time range, and after a version delete |
+| regions that are ahead of the sync point | holds part of a later step |
+| cell TTLs | keeps them, where a restore removes them |
+
+## Options
+
+| question | rejected | why | chosen |
+| --- | --- | --- | --- |
+| a consistent snapshot | pause the applier | seconds to a minute of standby lag every hour | record `(from, to]`, and replay it like an interrupted step |
+| applying the log | read the changed rows from the repository | scattered rows read the whole full, and only tombstones could hide the old cells | the applier's `TableStep`, in a fenced namespace |
+| | bulk-load the raw log | wrong under purges and column resets; handling those rebuilds `TableStep` | |
+| stale tombstones | clone only tables without a purge | excludes nearly every table with deletes | the promotion's guard, selected by a table attribute |
+| | compact before publishing | costs the table's bytes | |
+| the staging descriptor | write a copy of the manifest with splits off | a secured installation may not write to `.hbase-snapshot`; found before it was built | modify the clone without reopening, and count its regions |
+| concurrent attempts | epochs in the job's namespace | that namespace also has unfenced loads | one namespace for each attempt; the job's snapshot name is the commit point |
+| the cap | bytes | no default suits both 1 GB and 10 TB | a share of the table's size |
+| TTL, kept deleted cells, `NEW_VERSION_BEHAVIOR`, MOB | more rules | their answers depend on compactions, and equality was not shown | the repository |
+
+The first plan missed the excess versions. It counted the restored tables' links in the cap, but those keep no more than a copy would.
+
+Tables below 1 GB get no snapshot: their restore takes about as long as a clone, and 400 small tenants would otherwise flush and snapshot every hour.
+The master's listing of snapshots reads a file of each, and restores called it twice for each table, so they now ask the NameNode for one directory.
+
+## Found in review
+
+The catalog learns of a standby's lost file or rollback only at the second check. A snapshot in between lacked rows, and nothing in its manifest or clone showed that.
+The server now scrubs the standby table and reads its mark after each snapshot, before it stores the record (`SnapshotKeeperTest`).
