@@ -124,7 +124,7 @@ the [manual](../README.md#documentation) describes the present.
 - [What a restore shows](restore-visibility.md)
 - [Reverting a time range in place](revert.md)
 - [Row history and export](history-and-export.md)
-- [Restores that clone a standby snapshot (not built)](restore-clone-plan.md)
+- [Restores that clone a standby snapshot](restore-clones.md)
 
 ## Standby, promotion and failback
 
