@@ -1,4 +1,5 @@
 package dev.tallow.remote.standby;
+import dev.tallow.remote.catalog.RepositoryTails;
 
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
@@ -15,6 +16,9 @@ import org.slf4j.LoggerFactory;
 final class LogFollower {
   /** The applied log that stays in memory for {@link Step#findPreceding}. */
   private static final long PRECEDING_MILLIS = 3_000;
+
+  /** Up to this lag, steps read frames that are not in memory without a fold, which takes seconds. */
+  private static final long MAX_UNFOLDED_LAG_MILLIS = 30_000;
 
   private final StandbyContext context;
   private final FencedCopy copy;
@@ -46,7 +50,7 @@ final class LogFollower {
    * may be ready.
    */
   boolean applyLog(CatalogState state, Step step, long reach) throws IOException {
-    if (needsFold(state, step)) {
+    if (lacksFrames(state, step)) {
       context.frames().awaitRunningCommit();
     }
     StandbyState standby = state.standby();
@@ -82,7 +86,15 @@ final class LogFollower {
     return true;
   }
 
-  private boolean needsFold(CatalogState state, Step step) {
+  /** Whether later steps will find their frames in memory, and one read of the tail is cheap. */
+  private boolean canReadTail(CatalogState state, Step step) {
+    long windowEnd = context.getWindow().to();
+    return step.to() <= windowEnd
+        && windowEnd - step.from() <= MAX_UNFOLDED_LAG_MILLIS
+        && state.log().stream().filter(Segment::isUnfolded).mapToLong(Segment::getStoredBytes).sum() <= RepositoryTails.MAX_FOLD_BYTES;
+  }
+
+  private boolean lacksFrames(CatalogState state, Step step) {
     return !context.getWindow().covers(step.from(), step.to())
         && state.listSegments(step.from(), step.to()).stream().anyMatch(Segment::isUnfolded);
   }
@@ -134,7 +146,7 @@ final class LogFollower {
    * tail, as it must while the repository is full.
    */
   private void maybeFoldFrames(CatalogState state, Step step) {
-    if (needsFold(state, step)) {
+    if (lacksFrames(state, step) && !canReadTail(state, step)) {
       try {
         context.catalog().foldFrames();
       } catch (IOException | RefusedException e) {

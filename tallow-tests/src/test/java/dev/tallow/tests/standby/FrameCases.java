@@ -68,6 +68,25 @@ interface FrameCases {
   }
 
   @Test
+  default void stepThatLacksOnlyAnEarlierFrameNeedsNoFold() throws Exception {
+    ScriptedTenant tenant = createAttachedTenant("missed_frame");
+    long foldedEnd = tenant.catalog.refreshLog().logEnd();
+    // An idle frame covers the minute by which the applier's run has advanced the clock.
+    tenant.sealSegment();
+    tenant.frames.keepsFrames = false;
+    tenant.logCell(PUT, "r1", "d:a", 2);
+    tenant.sealSegment();
+    tenant.frames.keepsFrames = true;
+
+    long end = applyPut(tenant, 3);
+    tenant.frames.commitGroup();
+
+    assertThat(tenant.getSyncPoint()).isEqualTo(end);
+    assertThat(tenant.catalog.refreshLog().logEnd()).isEqualTo(foldedEnd);
+    tenant.applyAndCompare();
+  }
+
+  @Test
   default void firstPurgeAfterABaselineNeedsNoFoldAndDdlNeedsAPermit() throws Exception {
     ScriptedTenant tenant = createAttachedTenant("first_purge");
     long foldedEnd = tenant.catalog.refreshLog().logEnd();
