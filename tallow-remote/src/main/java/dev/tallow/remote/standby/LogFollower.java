@@ -1,10 +1,10 @@
 package dev.tallow.remote.standby;
-import dev.tallow.remote.catalog.RepositoryTails;
 
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.work.LogStage;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.RepositoryTails;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import java.io.IOException;
@@ -17,7 +17,9 @@ final class LogFollower {
   /** The applied log that stays in memory for {@link Step#findPreceding}. */
   private static final long PRECEDING_MILLIS = 3_000;
 
-  /** Up to this lag, steps read frames that are not in memory without a fold, which takes seconds. */
+  /**
+   * Up to this lag, steps read frames that are not in memory without a fold, which takes seconds.
+   */
   private static final long MAX_UNFOLDED_LAG_MILLIS = 30_000;
 
   private final StandbyContext context;
@@ -91,7 +93,8 @@ final class LogFollower {
     long windowEnd = context.getWindow().to();
     return step.to() <= windowEnd
         && windowEnd - step.from() <= MAX_UNFOLDED_LAG_MILLIS
-        && state.log().stream().filter(Segment::isUnfolded).mapToLong(Segment::getStoredBytes).sum() <= RepositoryTails.MAX_FOLD_BYTES;
+        && state.log().stream().filter(Segment::isUnfolded).mapToLong(Segment::getStoredBytes).sum()
+            <= RepositoryTails.MAX_FOLD_BYTES;
   }
 
   private boolean lacksFrames(CatalogState state, Step step) {
