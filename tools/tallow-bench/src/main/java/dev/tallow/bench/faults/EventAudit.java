@@ -118,6 +118,13 @@ final class EventAudit {
     return swap.overlaps(time - RESET_DETECTION_MILLIS, time + SLACK_MILLIS);
   }
 
+  /** That term's gap of 1 ms has the time at which a server found the lost record. */
+  private static boolean beginsRecoveryTerm(Reported event, CampaignLog.Fault swap) {
+    return event.message().endsWith("according to a record that the repository had lost")
+        && event.gapTo() - event.gapFrom() == 1
+        && swap.overlaps(event.time() - RESET_DETECTION_MILLIS, event.time());
+  }
+
   private static boolean justifies(CampaignLog.Fault fault, Reported event) {
     boolean isConcurrent =
         fault.overlaps(event.gapFrom() - SLACK_MILLIS, event.gapTo() + SLACK_MILLIS);
@@ -135,7 +142,8 @@ final class EventAudit {
           (event.type().equals("capture_loss") && fault.overlaps(event.gapFrom(), event.time()))
               || (event.type().equals("rebaseline") && namesSwap(event, fault));
       case REPOSITORY_ROLLBACK, REPOSITORY_EMPTIED ->
-          event.type().equals("repository_loss") && fault.overlaps(event.gapFrom(), event.time());
+          event.type().equals("repository_loss")
+              && (fault.overlaps(event.gapFrom(), event.time()) || beginsRecoveryTerm(event, fault));
       default -> false;
     };
   }

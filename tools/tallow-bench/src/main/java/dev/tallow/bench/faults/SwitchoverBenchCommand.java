@@ -134,7 +134,10 @@ public final class SwitchoverBenchCommand implements Callable<Integer> {
             .withHeap(Role.REGIONSERVER, "3g");
     for (Site site : Site.values()) {
       spec.withNodes(site, Role.REGIONSERVER, 3)
-          .withSiteProperty(site, HConstants.REGION_SERVER_HANDLER_COUNT, "60");
+          .withSiteProperty(site, HConstants.REGION_SERVER_HANDLER_COUNT, "60")
+          // A region's close and opening mostly wait for HDFS. The manual recommends these values.
+          .withSiteProperty(site, "hbase.regionserver.executor.closeregion.threads", "16")
+          .withSiteProperty(site, "hbase.regionserver.executor.openregion.threads", "16");
     }
     return spec;
   }
