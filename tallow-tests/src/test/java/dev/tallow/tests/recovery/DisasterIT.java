@@ -364,8 +364,16 @@ class DisasterIT {
     List<String> expected = scanCells(Site.REMOTE, NOTES);
     FutureTask<JsonNode> failback =
         new FutureTask<>(() -> FIXTURE.runJson("standby", "failback", "blog", "--timeout", "4m"));
+    long killBytes =
+        FIXTURE.getCluster().getLinkStatus().bytesToSource() + ARCHIVE_ROW_COUNT * VALUE_BYTES / 4;
     new Thread(failback).start();
     while (!failback.isDone()) {
+      if (FIXTURE.getCluster().getLinkStatus().bytesToSource() > killBytes) {
+        // The agent dies while it fetches the archive.
+        FIXTURE.getCluster().killNode("source-agent-1");
+        FIXTURE.getCluster().startNode("source-agent-1");
+        killBytes = Long.MAX_VALUE;
+      }
       long startTime = System.currentTimeMillis();
       long startBytes = FIXTURE.getCluster().getLinkStatus().bytesToSource();
       Thread.sleep(1000);

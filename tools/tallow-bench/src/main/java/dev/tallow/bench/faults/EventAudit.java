@@ -143,7 +143,8 @@ final class EventAudit {
               || (event.type().equals("rebaseline") && namesSwap(event, fault));
       case REPOSITORY_ROLLBACK, REPOSITORY_EMPTIED ->
           event.type().equals("repository_loss")
-              && (fault.overlaps(event.gapFrom(), event.time()) || beginsRecoveryTerm(event, fault));
+              && (fault.overlaps(event.gapFrom(), event.time())
+                  || beginsRecoveryTerm(event, fault));
       default -> false;
     };
   }
