@@ -85,4 +85,4 @@ At 4 GB that is 13 to 14 core-s/GB instead of 29 to 34; at 0.5 GB, fixed costs l
 In a profile at 2 GB, the agent took 5.8 core-s/GB and the server 7.5. Reading and decoding were over half of each, hashing 0.9 in all, and writing deltas 0.45. Nothing else was tuned.
 
 The baseline is about 18 s slower at equal CPU time, so it waits for something. The benchmark loads an excluded namespace and then includes it, which records two gaps and takes its snapshot twice.
-The builds differ by the whole live log too, and the cause was not found.
+The builds differ by the whole live log too, and the cause was [the link's slow start](live-log-peaks.md#the-slow-baseline-after-an-inclusion).

@@ -19,7 +19,7 @@ The [budget of calls](live-log-budgets.md) needs 1.5 s with more than 250 Region
 
 - **Each stage starts when the previous one ends.** A shard's commit wakes the tenants whose resolved time it advances, a seal wakes the shipper, and a receipt wakes its tenant's sequencer.
 - **A tenant has one frame in flight.** The next covers everything [sealed since](live-log-stages.md). A slow link or store thus lengthens frames by itself, and frames cannot overtake each other.
-  Pipelining would need a reorder buffer per tenant, and gains nothing while a round trip and a commit are shorter than a pass.
+  Pipelining would need a reorder buffer per tenant, and gains nothing while a round trip and a commit are shorter than a pass. After a stall they are not, so [a second frame now follows](live-log-peaks.md).
 - **One request carries many frames,** in order of rank. It has the rank of its first tenant, and each tenant is charged its share. A rank of the request's own would
   have had the usage of all small tenants together, which leaves the first tier at a quarter of the link.
 - **A region's opening** needs two more passes of every shard, or 1.5 s. The tenant's sequencer asks all shards to start them at once. It asks after it has noted the shards' passes; passes that a shard began on seeing the opening itself could precede that note, and would not count.
