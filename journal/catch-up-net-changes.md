@@ -59,7 +59,7 @@ future-dated tombstone in such a row with a timestamp after the range's start fa
 
 ## Gains and costs
 
-The figures are in docs/performance.md.
+The figures are in [the measurements of that time](measurements-source-0.4.0.md#catch-up-with-net-changes-first).
 
 - Counters cost 8% more link bytes in all on the long backlog and 18% more on the short one, probably because
   each division writes a small backfill part that compresses worse than a merged segment.
@@ -82,4 +82,26 @@ goes before its queue, since that costs history but no recovery point.
 
 After an outage of 50 tenants, all were fresh once 0.90 of the backlog's bytes had crossed with 0827f16c, and 0.67 with ec867721, in three runs on a busy machine. **The cause is not found.**
 Between those commits, `BacklogDivider`, `BacklogMerger`, `Division`, `BacklogSchemas`, `SupersededPuts` and `ShipmentPlanner` did not change, and the two new operations name no table, so they end no window.
-That fraction also counts the backfill that crosses while the last tenant waits for its proof, so a slow `NetSegmentProver` alone would raise it. Next, record when each tenant's net segment arrives and when its proof ends.
+That fraction also counts the backfill that crosses while the last tenant waits for its proof, so a slow `NetSegmentProver` alone would raise it.
+
+### It does not reproduce
+
+That workload was not kept, so these runs imitate it: 50 tenants, 1 MB/s, 8 Mbps, default intervals and an outage of 240 s, at a load average of 300. Each is one run, and only the second reached its final checks. The share is the fall of the retained bytes, so it leaves live log out.
+
+| traffic | build | backlog, MB | worst tenant under 20 s, after s | share of the backlog by then |
+| --- | --- | --- | --- | --- |
+| queues and counters | 0827f16c | 132 | 29 | 0.05 |
+| queues and counters | 6d3a7952 | 123 | 47 | 0.04 |
+| also append-only tenants, deletes, large values and region changes | 6d3a7952 | 144 | 257 | 0.46 |
+
+In the last, every queue and counter was current when its status was read after 190 s, and the busiest still had 58 MB of backfill. The one tenant behind had only new rows.
+The benchmark's counters are puts, so a fourth run used HBase's own `Increment` and `Append`, with one and three versions and with five hot rows, beside a queue. After an outage of 150 s, all of their spooled log was backfill, and they were current within 18 s. The queue deferred 14.0 of 15.0 MB.
+
+So the division works in both builds. A share of 0.9 needs tenants that supersede little, or a count that includes live log: with it, the three rows have 0.2, 0.3 and 1.8. Which of these the earlier runs had cannot be found out now.
+
+### What stands in the way of the bound
+
+- **The worst tenant takes far longer than its net changes.** With queues and counters it needed 47 s, in which the link carried 42 MB. Live log was 26 MB of that, and the rest mostly log that was not divided (by reading): the first segment, which may be partly sent, and up to a fifth of the window at its end, since a window is divided again only once it has grown by a quarter.
+  Dividing at the link's return would shorten that, and keep the link idle meanwhile. Why release 0.4.0 was faster in its one run is not known.
+- **The standbys wait for the backfill.** The largest lagged by 549 s after 303 s of catch-up. Only a promotion applies a net segment without its backfill.
+- All log is near its bound: the link was 99.6% full during the backfill, and 8 of 123 MB remained at the bound of 302 s, which extrapolates to 1.07.

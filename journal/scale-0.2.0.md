@@ -119,7 +119,7 @@ gone in the checker's second pass. Without time synchronization, raise `--clock-
 
 Eight agents of four cores and 24 capture shards, the default for a `log.cap` of 10 TB, carried the
 reference load. One agent seals all of a tenant's log, so give every agent enough cores for the largest
-tenant ([capture speed](../docs/performance.md#agents-and-catalog)).
+tenant ([capture speed](measurements-source-0.4.0.md#agents-and-catalog)).
 
 ## Power loss and clock skew
 
