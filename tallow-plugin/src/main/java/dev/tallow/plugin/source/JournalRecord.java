@@ -5,6 +5,7 @@ import java.io.DataOutputStream;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.util.Bytes;
 
@@ -61,6 +62,15 @@ public record JournalRecord(
   static JournalRecord createMasterStart(String tenant) {
     byte[] startTime = Bytes.toBytes(System.currentTimeMillis());
     return new JournalRecord(Kind.START_MASTER, tenant, "", 0, 0, List.of(startTime));
+  }
+
+  static JournalRecord createNamespaceDefinition(NamespaceDescriptor namespace) {
+    List<byte[]> properties = new ArrayList<>();
+    namespace
+        .getConfiguration()
+        .forEach(
+            (key, value) -> properties.addAll(List.of(Bytes.toBytes(key), Bytes.toBytes(value))));
+    return createTenantRecord(Kind.DEFINE_NAMESPACE, namespace.getName(), properties);
   }
 
   /** Whether the journal had no space for this definition. Its first argument is then empty. */

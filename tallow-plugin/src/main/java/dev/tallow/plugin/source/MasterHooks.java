@@ -67,11 +67,7 @@ final class MasterHooks extends RegionBoundaryHooks implements DdlFenceHooks {
         "",
         () -> {
           getJournal().dropMissingNamespaces(namespace -> !hasDirectory(namespace));
-          getJournal()
-              .defineNamespaces(
-                  master.getClusterSchema().getNamespaces().stream()
-                      .filter(namespace -> !isSystem(namespace.getName()))
-                      .toList());
+          getJournal().defineNamespaces(master.getClusterSchema().getNamespaces());
         });
   }
 
@@ -86,12 +82,13 @@ final class MasterHooks extends RegionBoundaryHooks implements DdlFenceHooks {
   @Override
   public void postCreateNamespace(
       ObserverContext<MasterCoprocessorEnvironment> context, NamespaceDescriptor namespace) {
-    runHook(
-        namespace.getName(),
+    // Unlike runHook, this includes a standby, which an applier creates at a rebuilt site.
+    Hook.runGuarded(
         () -> {
           waitForDirectory(() -> hasDirectory(namespace.getName()));
           getJournal().defineNamespaces(List.of(namespace));
-        });
+        },
+        cause -> getJournal().recordLoss(namespace.getName(), cause));
   }
 
   @Override

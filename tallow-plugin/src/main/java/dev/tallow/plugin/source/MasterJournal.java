@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import static dev.tallow.plugin.source.JournalRecord.createRecord;
 import static dev.tallow.plugin.source.JournalRecord.createTenantRecord;
+import static org.apache.hadoop.hbase.NamespaceDescriptor.SYSTEM_NAMESPACE_NAME_STR;
 
 import dev.tallow.plugin.source.JournalRecord.Kind;
 import java.io.IOException;
@@ -267,26 +268,26 @@ final class MasterJournal {
     journal.write(control -> removeIntent(control, intent));
   }
 
-  void defineNamespaces(List<NamespaceDescriptor> namespaces) {
-    List<JournalRecord> records = new ArrayList<>();
-    for (NamespaceDescriptor namespace : namespaces) {
-      List<byte[]> properties = new ArrayList<>();
-      namespace
-          .getConfiguration()
-          .forEach(
-              (key, value) -> properties.addAll(List.of(Bytes.toBytes(key), Bytes.toBytes(value))));
-      records.add(createTenantRecord(Kind.DEFINE_NAMESPACE, namespace.getName(), properties));
-    }
+  /** A standby gets no record. It is only listed, so that a drop after its activation gets one. */
+  void defineNamespaces(List<NamespaceDescriptor> all) {
+    List<NamespaceDescriptor> namespaces =
+        all.stream()
+            .filter(namespace -> !namespace.getName().equals(SYSTEM_NAMESPACE_NAME_STR))
+            .toList();
+    List<JournalRecord> records =
+        namespaces.stream()
+            .filter(namespace -> MasterRoles.isJournaled(master, namespace.getName()))
+            .map(JournalRecord::createNamespaceDefinition)
+            .toList();
     journal.write(
         control -> {
           for (NamespaceDescriptor namespace : namespaces) {
-            control
-                .getJournal()
-                .addNamespace(
-                    namespace.getName(),
-                    directories.findDirectoryId(namespace.getName()).orElse(0));
+            long directoryId = directories.findDirectoryId(namespace.getName()).orElse(0);
+            control.getJournal().addNamespace(namespace.getName(), directoryId);
           }
-          appendFile(control.getJournal(), records);
+          if (!records.isEmpty()) {
+            appendFile(control.getJournal(), records);
+          }
         });
   }
 

@@ -25,6 +25,7 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.RegionInfo;
@@ -278,6 +279,19 @@ class MasterJournalTest {
     assertThat(listKinds()).containsExactly(Kind.DROP_NAMESPACE);
   }
 
+  @Test
+  void standbyHasNoDefinitionButItsDropAsAPrimaryIsRecorded() throws IOException {
+    new RoleStore(configuration)
+        .tryAppend("a", RoleStore.Entry.INITIAL, "1:STANDBY:1:REMOTE:", /* isApplied= */ true);
+    MasterJournal journal = startMaster(650, false);
+
+    journal.defineNamespaces(List.of(NamespaceDescriptor.create("a").build()));
+    createHooks(journal).postDeleteNamespace(null, "a");
+    waitForWrites(journal);
+
+    assertThat(listKinds()).containsExactly(Kind.DROP_NAMESPACE);
+  }
+
   /** Starts a hook whose record and flag HDFS refuses, and requires that it does not return. */
   private Future<?> startBlockedHook(MasterJournal journal) {
     FutureTask<?> hook = new FutureTask<>(() -> journal.append(Kind.DISABLE_TABLE, TABLE), null);
@@ -336,6 +350,7 @@ class MasterJournalTest {
                     yield stopped;
                   }
                   case "isAborted" -> false;
+                  case "hashCode" -> System.identityHashCode(proxy);
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     MasterRegion region = MasterRegionFactory.create(master);
