@@ -14,7 +14,11 @@ import java.util.Set;
  */
 final class MovingTenant {
   private static final String TENANT = TwoSiteClients.TENANT;
-  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+
+  /** Short, so that a fault also cancels switchovers. */
+  static final Duration FAULT_TIMEOUT = Duration.ofMinutes(1);
+
+  static final Duration TIMEOUT = Duration.ofMinutes(10);
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
   private final TwoSiteClients clients;
@@ -33,7 +37,7 @@ final class MovingTenant {
   }
 
   /** Makes the standby the primary, and returns once all of its regions accept writes. */
-  TwoSiteClients.Observation switchOver() throws IOException, InterruptedException {
+  TwoSiteClients.Observation switchOver(Duration timeout) throws IOException, InterruptedException {
     Site target = getSecondary();
     clients.clearWrites();
     clients.waitForWrite(primary);
@@ -51,7 +55,7 @@ final class MovingTenant {
                           "--to",
                           target.toString(),
                           "--timeout",
-                          "1m");
+                          timeout.toSeconds() + "s");
                     }));
     primary = target;
     if (observation.hasOverlap()) {

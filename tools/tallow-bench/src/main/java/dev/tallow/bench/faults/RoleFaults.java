@@ -59,7 +59,7 @@ final class RoleFaults {
         log.addFault(kind, "", TwoSiteClients.TENANT + " to " + tenant.getSecondary());
     try {
       if (kind == FaultKind.SWITCHOVER) {
-        tenant.switchOver();
+        tenant.switchOver(MovingTenant.FAULT_TIMEOUT);
       } else {
         tenant.promoteAndRejoin();
       }

@@ -56,7 +56,8 @@ final class SwitchoverCampaign {
             SplittableRandom faultRandom = random.split();
             faults.start("fault", Duration.ofDays(1), () -> injectFault(faultRandom, faults));
           }
-          observations.add(tenant.switchOver());
+          observations.add(
+              tenant.switchOver(injectsFaults ? MovingTenant.FAULT_TIMEOUT : MovingTenant.TIMEOUT));
         }
         log.print("the " + target + " site is primary: " + observations.get(index));
         tenant.checkSites();
