@@ -120,6 +120,45 @@ class ChunkDeltasTest extends DeltaTestBase {
     assertThat(listEventTypes()).doesNotContain("chain_mismatch", "corruption");
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2})
+  void lostBasesAreRebuiltThroughRewritesAndExpiryInAnyOrder(long seed) throws Exception {
+    startWithRows(seed, 1_000, "16KB", "64KB");
+    Backup first = simulation.runFull(catalog);
+    Map<Backup, List<Cell>> retained = new LinkedHashMap<>(Map.of(first, listSourceCells()));
+    Backup full = first;
+    for (int round = 0; usesBaseOf(full, first) || retained.containsKey(first); round++) {
+      assertThat(round).isLessThan(60);
+      updateRandomRows(0.08);
+      full = simulation.runFull(catalog);
+      retained.put(full, listSourceCells());
+      if (retained.size() > 5) {
+        Backup expired = List.copyOf(retained.keySet()).get(simulation.random.nextInt(5));
+        retained.remove(expired);
+        BackupExpiry.expireBackup(catalog, expired.id());
+        collectGarbage("1000d");
+      }
+      runScrubber();
+
+      Backup damaged =
+          List.copyOf(retained.keySet()).get(simulation.random.nextInt(retained.size()));
+      Files.delete(selectBase(damaged));
+      assertThat(verifyTenant().problems()).isNotEmpty();
+      runScrubber();
+
+      assertAllRestore(retained);
+    }
+    assertThat(verifyTenant().problems()).isEmpty();
+  }
+
+  /** Returns the object that holds the base of a random chunk of {@code full}. */
+  private Path selectBase(Backup full) throws IOException {
+    List<Chunk> chunks = listChunks(full);
+    Chunk chunk = chunks.get(simulation.random.nextInt(chunks.size()));
+    return resolvePath(
+        readStoredChunks(full).resolveDirectory(chunk) + "/" + chunk.runs().get(0).name());
+  }
+
   @Test
   void fullNeedsNoEarlierBackupAndNoLog() throws Exception {
     startWithRows(1, 1_000, "16KB", "64KB");
