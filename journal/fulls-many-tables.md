@@ -27,8 +27,23 @@ One run on an idle machine, with two RegionServers, agents and servers, and 100 
 | first full, which took its snapshots twice because of the inclusion's gap | 23 | met |
 | first standby, from the full's completion until `tallow wait` returned | 118 | missed |
 
-The standby's figure is not explained. On the busy machine it took 90 s before the image was shared. With 100 tables afterwards, creation took 30 s and loading 18 s, where
+On the busy machine it took 90 s before the image was shared. With 100 tables afterwards, creation took 30 s and loading 18 s, where
 threads waited for bulk loads and for their 96 MB of the heap budget. Each claim of a share also reads and decodes all records of its job.
+
+## Where the first standby waits
+
+One later run, at a load average of 330 to 410 on 32 cores, with stack samples of both servers every 4 s. Its seconds are inflated, and only the shares mean anything.
+
+| phase | seconds of 154 | threads waited for |
+| --- | --- | --- |
+| creating 300 tables | about 105 | The master's procedures, 10 s each. In the one sample of the master, 13 of its 16 procedure workers waited in `RecordWriter.write`, for `MasterJournal.beginGeneration` or `complete`. |
+| loading them | about 40 | bulk loads; up to 4 of a server's 9 threads for the heap budget of a 1 GB heap, and up to 3 for `JobWorker`'s lock, which a claim holds through its synced write |
+
+So the serial step is the plugin's journal, and not the applier. One thread writes each DDL's intent, generation and record, and moves the continuity counter twice for each write. The remote master does so for standby tables too.
+Creating the same tables at the source, with the stock client, took 146 s.
+
+It is not fixed. The options are a group commit in `RecordWriter`, which would also speed up tenants' DDL, or no records for namespaces with a standby's fence. Both change the evidence by which capture detects a loss, and need its fault tests.
+A smaller reservation for small tables would shorten only the second phase.
 
 ## Left
 
