@@ -10,6 +10,7 @@ import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.plugin.standby.Fence;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
 import java.io.IOException;
@@ -27,6 +28,7 @@ import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.master.TableNamespaceManager;
 import org.apache.hadoop.hbase.quotas.QuotaFilter;
 import org.apache.hadoop.hbase.quotas.QuotaSettings;
 import org.apache.hadoop.hbase.security.access.GetUserPermissionsRequest;
@@ -234,12 +236,7 @@ class SourceRepairIT {
     assertThat(readTables(Site.SOURCE, TENANT)).isEqualTo(expected);
     assertThat(getAdmin(Site.SOURCE).getDescriptor(tunedTable.getTableName()))
         .isEqualTo(tunedTable);
-    assertThat(
-            Maps.filterKeys(
-                getAdmin(Site.SOURCE).getNamespaceDescriptor(TENANT).getConfiguration(),
-                key -> !key.startsWith("tallow.standby.")))
-        .isEqualTo(SourceBoundTenant.PROPERTIES);
-
+    assertNamespaceProperties();
     assertThat(
             getAdmin(Site.SOURCE)
                 .getUserPermissions(GetUserPermissionsRequest.newBuilder(TENANT).build()))
@@ -272,6 +269,17 @@ class SourceRepairIT {
     assertThat(tenant.computeDigest(Site.SOURCE)).isEqualTo(expected);
     waitUntilCurrent(SplittingTenant.NAME);
     assertThat(tenant.computeDigest(Site.REMOTE)).isEqualTo(expected);
+  }
+
+  /** The tenant has more regions than its quota, which must not stop its failback, and is kept. */
+  private static void assertNamespaceProperties() throws IOException {
+    Admin admin = getAdmin(Site.SOURCE);
+    NamespaceDescriptor namespace = admin.getNamespaceDescriptor(TENANT);
+    assertThat(Fence.find(namespace).promoted()).isTrue();
+    assertThat(Maps.filterKeys(namespace.getConfiguration(), key -> !key.equals(Fence.PROPERTY)))
+        .isEqualTo(SourceBoundTenant.PROPERTIES);
+    assertThat(admin.listTableNamesByNamespace(TENANT).length)
+        .isGreaterThan((int) TableNamespaceManager.getMaxRegions(namespace));
   }
 
   private static FutureTask<JsonNode> startFailback(String tenant) {
