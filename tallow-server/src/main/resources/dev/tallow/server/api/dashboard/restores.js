@@ -14,9 +14,16 @@ function adaptMessage(message) {
     .replace(', or pass --allow-other-tenant', '').replace('; --keep-ttl keeps it', '');
 }
 
+// A job with a clone has no row count.
+function describeTables(job) {
+  const clones = (job.paths ?? []).filter((path) => path.method === 'clone').map((path) => path.table);
+  return clones.length > 0 ? `${job.tables.join(', ')}; cloned from the standby: ${clones.join(', ')}`
+    : `${job.row_count.toLocaleString('en')} rows in ${job.tables.join(', ') || 'no table'}`;
+}
+
 function describeOutcome(job) {
   const outcome = job.state === 'running' ? createProgress(job.progress, job)
-    : job.state === 'complete' ? [`${job.row_count.toLocaleString('en')} rows in ${job.tables.join(', ') || 'no table'}`] : [];
+    : job.state === 'complete' ? [describeTables(job)] : [];
   return [...outcome, ...[job.error, ...job.warnings].filter((text) => text).map((text) => createElement('div', 'cause', adaptMessage(text)))];
 }
 
