@@ -27,8 +27,11 @@ public final class SourceMasterObserver implements MasterCoprocessor {
           MasterServices master = ((HasMasterServices) environment).getMasterServices();
           services = master;
           if (PluginLinkage.findSourceFault().isEmpty()) {
-            CoprocessorReload.getServerState(
-                master, MobFileCleaner.class, () -> MobFileCleaner.startChore(master));
+            Hook.runGuarded(
+                () ->
+                    CoprocessorReload.getServerState(
+                        master, MobFileCleaner.class, () -> MobFileCleaner.startChore(master)),
+                cause -> {});
             SpoolBinding.publishClusterId(master);
             MasterPresence shared =
                 CoprocessorReload.getServerState(

@@ -184,8 +184,9 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
   public void preSplitRegionBeforeMETAAction(
       ObserverContext<MasterCoprocessorEnvironment> context,
       byte[] splitRow,
-      List<Mutation> metaEntries) {
-    InheritedFiles.recordSplit(Objects.requireNonNull(master), splitRow);
+      List<Mutation> metaEntries)
+      throws IOException {
+    runGuarded(() -> InheritedFiles.recordSplit(Objects.requireNonNull(master), splitRow));
   }
 
   @Override
