@@ -23,6 +23,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -129,6 +130,10 @@ public final class GroupLogs {
     return log;
   }
 
+  CloseRequests subscribeToCloseRequests(String log) {
+    return new CloseRequests(storage.notifications(), log);
+  }
+
   /** Ends the reads of {@code log} from memory, because its writer has stopped. */
   void abandonLog(String log) {
     ownLogs.remove(log);
@@ -174,6 +179,7 @@ public final class GroupLogs {
 
   /** Returns a state in which none of {@code tailIds} is open. */
   GroupState closeTails(String log, Collection<Long> tailIds) throws IOException {
+    AtomicInteger attemptCount = new AtomicInteger();
     return readUnlessLost(
         log,
         () ->
@@ -184,6 +190,10 @@ public final class GroupLogs {
                           tailIds.stream()
                               .filter(state::isOpen)
                               .collect(Collectors.toCollection(TreeSet::new));
+                      // The first attempt may only have had an outdated cache.
+                      if (!openIds.isEmpty() && attemptCount.incrementAndGet() > 1) {
+                        CloseRequests.publishRequest(storage.notifications(), log, openIds);
+                      }
                       return openIds.isEmpty()
                           ? List.of()
                           : List.of(new GroupChange.Close(openIds));

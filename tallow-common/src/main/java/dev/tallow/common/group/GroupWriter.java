@@ -1,6 +1,7 @@
 package dev.tallow.common.group;
 
 import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CorruptObjectException;
@@ -14,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -31,6 +33,7 @@ public final class GroupWriter {
 
   private final GroupLogs logs;
   private final String log;
+  private final CloseRequests closeRequests;
   private final Map<TenantId, AttachedTail> tails = new ConcurrentHashMap<>();
   private final Map<Long, FrameRequest> frames = new ConcurrentHashMap<>();
   private final Map<Long, StepRequest> steps = new ConcurrentHashMap<>();
@@ -62,6 +65,7 @@ public final class GroupWriter {
   public GroupWriter(GroupLogs logs, String process) {
     this.logs = logs;
     this.log = logs.createLogName(process);
+    this.closeRequests = logs.subscribeToCloseRequests(log);
   }
 
   public String getLogName() {
@@ -298,6 +302,7 @@ public final class GroupWriter {
       Map<Long, Addition> additions)
       throws IOException {
     checkPack();
+    closeRequestedTails();
     GroupState base = logs.openLog(log).getCached().state();
     PackBuilder builder = new PackBuilder();
     for (FrameRequest request : frameBatch) {
@@ -341,6 +346,18 @@ public final class GroupWriter {
     }
     checkPack();
     return committed;
+  }
+
+  private void closeRequestedTails() throws IOException {
+    Set<Long> requestedIds = closeRequests.drainTailIds();
+    if (!requestedIds.isEmpty()) {
+      commitChanges(
+          null,
+          state -> {
+            Set<Long> openIds = new TreeSet<>(Sets.filter(requestedIds, state::isOpen));
+            return openIds.isEmpty() ? List.of() : List.of(new GroupChange.Close(openIds));
+          });
+    }
   }
 
   /**

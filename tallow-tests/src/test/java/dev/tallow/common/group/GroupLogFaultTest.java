@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -193,6 +194,34 @@ class GroupLogFaultTest extends GroupLogFixture {
     commit.get();
 
     assertThat(confirmedDuringTheWrite).isTrue();
+  }
+
+  @Test
+  void tenantMovesAlthoughItsFormerWriterWinsEveryRace() throws IOException {
+    second.storage.notifications().subscribe("", first.storage.notifications()::publishLocally);
+    AtomicInteger raceCount = new AtomicInteger();
+    commitBeforeEachClose(raceCount);
+
+    second.attachTenants(ACME);
+
+    assertThat(raceCount).hasValue(2);
+    assertThat(second.commitFrame(ACME, createFrame(ACME, 10)).status())
+        .isEqualTo(FrameReceipt.Status.DURABLE);
+    assertThat(foldAndDescribe(ACME)).containsExactly("15");
+    assertThat(foldAndDescribe(BETA)).containsExactly("15", "25");
+  }
+
+  /** Makes the first server win up to 10 races against the second for its log's next commit. */
+  private void commitBeforeEachClose(AtomicInteger raceCount) {
+    second.pauseBefore(
+        "create",
+        "groups/" + first.writer.getLogName(),
+        () -> {
+          first.commitFrame(BETA, createFrame(BETA, 10L * raceCount.incrementAndGet()));
+          if (raceCount.get() < 10) {
+            commitBeforeEachClose(raceCount);
+          }
+        });
   }
 
   @Test

@@ -13,6 +13,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Task;
 import dev.tallow.tests.simulation.MemoryObjectStore;
 import java.io.IOException;
@@ -52,6 +53,7 @@ abstract class GroupLogFixture {
   final class Server {
     final List<String> calls = Collections.synchronizedList(new ArrayList<>());
     final SegmentCatalog catalog;
+    final Storage storage;
     final GroupLogs logs;
     final GroupWriter writer;
     final TailFolder folder;
@@ -61,14 +63,8 @@ abstract class GroupLogFixture {
     Server(String name) {
       ObjectStore observed = Reflection.newProxy(ObjectStore.class, this::invokeStore);
       catalog = new SegmentCatalog(Storages.open(observed));
-      logs =
-          new GroupLogs(
-              Storages.open(observed, clock),
-              observed,
-              new MemoryObjectStore(),
-              keys,
-              random,
-              clock);
+      storage = Storages.open(observed, clock);
+      logs = new GroupLogs(storage, observed, new MemoryObjectStore(), keys, random, clock);
       writer = new GroupWriter(logs, name);
       folder = new TailFolder(logs, catalog, 1 << 20);
     }
