@@ -32,13 +32,16 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Follows the rolling upgrade of docs/install.md under load, from an earlier release to this build.
  * The daemons change with a backlog in the spool and the earlier plugin running. One earlier agent
- * and one earlier server stay for a while, and must harm nothing. Run it with {@code
+ * and one earlier server stay for a while, and must harm nothing. The earlier release also holds one
+ * tenant, and promotes another, which fails back after the upgrade. Run it with {@code
  * -Dit.test=RollingUpgradeTrial -Dupgrade.from=DIRECTORY_OF_THAT_RELEASE}.
  */
 class RollingUpgradeTrial {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration PHASE = Duration.ofSeconds(40);
   private static final List<String> TENANTS = List.of("acme", "globex", "initech", "umbrella");
+  private static final String HELD = "held";
+  private static final String PROMOTED = "promoted";
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   Path directory;
@@ -56,58 +59,68 @@ class RollingUpgradeTrial {
 
   @Test
   void everyCutOfTheUpgradeRestoresExactly() throws Exception {
-    ExternalProgram.runCommand(
-        directory,
-        "",
-        List.of(
-            "env",
-            "TALLOW_SKIP_BUILD=1",
-            oldLauncher,
-            "dev",
-            "up",
-            "--dir=" + directory.resolve("cluster"),
-            "--agents=2",
-            "--servers=2",
-            "--region-servers=2",
-            "--port-base=" + ClusterFixture.getPortBase()));
+    runOldDevCommand(
+        "up",
+        "--agents=2",
+        "--servers=2",
+        "--region-servers=2",
+        "--port-base=" + ClusterFixture.getPortBase());
     cluster = DevCluster.open(directory.resolve("cluster"));
     TallowCli cli = new TallowCli(cluster.getConfigFile());
     try (Connection source =
             ConnectionFactory.createConnection(cluster.loadConfiguration(Site.SOURCE));
         Connection remote =
             ConnectionFactory.createConnection(cluster.loadConfiguration(Site.REMOTE));
-        HistoryWorkload history = new HistoryWorkload(source, 7, 200)) {
+        HistoryWorkload history = new HistoryWorkload(source, 7, 200);
+        HistoryWorkload heldHistory = new HistoryWorkload(source, 8, 30);
+        HistoryWorkload originHistory = new HistoryWorkload(source, 9, 30);
+        HistoryWorkload promotedHistory = new HistoryWorkload(remote, 10, 30)) {
       for (String tenant : TENANTS) {
         history.addTable(tenant, "t");
       }
+      heldHistory.addTable(HELD, "t");
+      originHistory.addTable(PROMOTED, "t");
       history.start();
+      heldHistory.start();
+      originHistory.start();
       waitUntilCurrent(cli, "the start of the load");
       List<Long> cuts = new ArrayList<>(List.of(waitUntilCurrent(cli, "the baselines")));
+      cli.waitUntilCurrent(List.of(HELD), cuts.get(0), TIMEOUT);
+      runOldCommand("hold", HELD);
+      TallowCli.BackupStatus promotedFull = promoteAndBackUp(cli, originHistory, promotedHistory);
+      long heldSyncPoint = cli.getStatus().get(HELD).syncPoint();
+      List<TallowCli.BackupStatus> oldBackups = listCompleteBackups(cli, TENANTS.get(0));
+
       upgradeDaemons(cli, cuts);
-      setProperties(Site.REMOTE, StandbyPluginSettings.getProperties());
-      setProperties(
-          Site.SOURCE, StandbyPluginSettings.getSourceProperties(cluster.getSpoolUri().toString()));
-      for (Role role : List.of(Role.MASTER, Role.REGIONSERVER)) {
-        for (Node node : cluster.getSpec().listNodes()) {
-          if (node.role() == role) {
-            upgradeNode(node.getName());
-            cuts.add(waitUntilCurrent(cli, node.getName()));
-          }
-        }
-      }
+      upgradePlugin(cli, cuts);
+      long promotedCut = failBack(cli, promotedHistory);
       for (Role role : List.of(Role.SERVER, Role.AGENT)) {
         attemptRollback(cli, role);
         cuts.add(waitUntilCurrent(cli, "the rollback of every " + role));
       }
       history.stop();
+      heldHistory.stop();
       long end = waitUntilCurrent(cli, "the end of the load");
+
+      assertThat(cli.getStatus().get(HELD).syncPoint()).isEqualTo(heldSyncPoint);
+      cli.runJson("release", HELD);
+      cli.waitUntilCurrent(List.of(HELD, PROMOTED), end, TIMEOUT);
 
       cli.runJson("check");
       for (String tenant : TENANTS) {
-        history.check(tenant, remote, tenant, Cut.at(end)).requireValid();
-        for (long cut : cuts) {
-          history.check(tenant, remote, cli.restoreTime(tenant, cut), Cut.at(cut)).requireValid();
-        }
+        checkCopies(cli, remote, history, tenant, end, cuts);
+      }
+      checkCopies(cli, remote, heldHistory, HELD, end, cuts);
+      for (HistoryWorkload workload : List.of(originHistory, promotedHistory)) {
+        workload.check(PROMOTED, source, PROMOTED, Cut.at(end)).requireValid();
+        checkCopies(cli, remote, workload, PROMOTED, end, List.of(promotedCut, end));
+      }
+      originHistory
+          .check(PROMOTED, remote, cli.restoreTime(PROMOTED, cuts.get(0)), Cut.at(cuts.get(0)))
+          .requireValid();
+      checkBackup(cli, remote, promotedHistory, PROMOTED, promotedFull);
+      for (TallowCli.BackupStatus backup : oldBackups) {
+        checkBackup(cli, remote, history, TENANTS.get(0), backup);
       }
       cli.runJson("verify", "--deep");
       assertThat(cli.runJson("events").findValuesAsText("type"))
@@ -116,13 +129,85 @@ class RollingUpgradeTrial {
     }
   }
 
+  /** Checks the standby at {@code end}, and a restore of each of {@code cuts}. */
+  private static void checkCopies(
+      TallowCli cli,
+      Connection remote,
+      HistoryWorkload history,
+      String tenant,
+      long end,
+      List<Long> cuts)
+      throws Exception {
+    history.check(tenant, remote, tenant, Cut.at(end)).requireValid();
+    for (long cut : cuts) {
+      history.check(tenant, remote, cli.restoreTime(tenant, cut), Cut.at(cut)).requireValid();
+    }
+  }
+
+  private static void checkBackup(
+      TallowCli cli,
+      Connection remote,
+      HistoryWorkload history,
+      String tenant,
+      TallowCli.BackupStatus backup)
+      throws Exception {
+    history
+        .check(tenant, remote, cli.restoreBackup(tenant, backup), Cut.at(backup.cut()))
+        .requireValid();
+  }
+
+  private static List<TallowCli.BackupStatus> listCompleteBackups(TallowCli cli, String tenant)
+      throws Exception {
+    List<TallowCli.BackupStatus> backups =
+        cli.listBackups(tenant).stream().filter(TallowCli.BackupStatus::isComplete).toList();
+    assertThat(backups).isNotEmpty();
+    return backups;
+  }
+
+  /** Promotes with the earlier release, moves the load to the copy, and returns a full of it. */
+  private TallowCli.BackupStatus promoteAndBackUp(
+      TallowCli cli, HistoryWorkload originHistory, HistoryWorkload promotedHistory)
+      throws Exception {
+    originHistory.stop();
+    cli.waitUntilCurrent(List.of(PROMOTED), System.currentTimeMillis(), TIMEOUT);
+    runOldCommand("standby", "promote", PROMOTED);
+    promotedHistory.addTable(PROMOTED, "created_after_promotion");
+    promotedHistory.start();
+    runLoad();
+    return cli.getBackup(
+        cli.runJson("backup", "start", PROMOTED, "--full", "--wait").path("id").asText());
+  }
+
+  /** Rejoins under load and switches over. Returns a cut in the promoted copy's log. */
+  private static long failBack(TallowCli cli, HistoryWorkload promotedHistory) throws Exception {
+    long cut = cli.runIncremental(PROMOTED).cut();
+    cli.runJson("standby", "rejoin", PROMOTED);
+    promotedHistory.stop();
+    cli.runJson("standby", "switchover", PROMOTED, "--to", "source");
+    return cut;
+  }
+
+  private void upgradePlugin(TallowCli cli, List<Long> cuts) throws Exception {
+    setProperties(Site.REMOTE, StandbyPluginSettings.getProperties());
+    setProperties(
+        Site.SOURCE, StandbyPluginSettings.getSourceProperties(cluster.getSpoolUri().toString()));
+    for (Role role : List.of(Role.MASTER, Role.REGIONSERVER)) {
+      for (Node node : cluster.getSpec().listNodes()) {
+        if (node.role() == role) {
+          upgradeNode(node.getName());
+          cuts.add(waitUntilCurrent(cli, node.getName()));
+        }
+      }
+    }
+  }
+
   private void upgradeDaemons(TallowCli cli, List<Long> cuts) throws Exception {
-    runOldCommand("link", "--down");
+    runOldDevCommand("link", "--down");
     cuts.add(runLoad());
     upgradeNode("remote-server-1");
     upgradeNode("source-agent-1");
     cuts.add(runLoad());
-    runOldCommand("link", "--up");
+    runOldDevCommand("link", "--up");
     cuts.add(runLoad());
     cuts.add(waitUntilCurrent(cli, "the outage, beside the earlier daemons"));
     cli.runJson("backup", "start", TENANTS.get(0), "--full", "--wait");
@@ -164,18 +249,23 @@ class RollingUpgradeTrial {
     cluster.startNode(name);
   }
 
-  private void runOldCommand(String command, String argument) throws Exception {
-    ExternalProgram.runCommand(
-        directory,
-        "",
-        List.of(
-            "env",
-            "TALLOW_SKIP_BUILD=1",
-            oldLauncher,
-            "dev",
-            command,
-            argument,
-            "--dir=" + directory.resolve("cluster")));
+  private void runOldDevCommand(String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of("dev"));
+    command.addAll(List.of(arguments));
+    command.add("--dir=" + directory.resolve("cluster"));
+    runOldLauncher(command);
+  }
+
+  private void runOldCommand(String... arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--config=" + cluster.getConfigFile());
+    runOldLauncher(command);
+  }
+
+  private void runOldLauncher(List<String> arguments) throws Exception {
+    List<String> command = new ArrayList<>(List.of("env", "TALLOW_SKIP_BUILD=1", oldLauncher));
+    command.addAll(arguments);
+    ExternalProgram.runCommand(directory, "", command);
   }
 
   /** The guide asks for an orderly stop of HBase's processes. Daemons may be killed. */
@@ -197,7 +287,7 @@ class RollingUpgradeTrial {
             .toList();
     for (String name : names) {
       cluster.killNode(name);
-      runOldCommand("start", name);
+      runOldDevCommand("start", name);
     }
     TallowCli.Output verification =
         TallowCli.runLauncher(
