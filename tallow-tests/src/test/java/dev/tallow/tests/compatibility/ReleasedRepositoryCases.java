@@ -30,13 +30,17 @@ abstract class ReleasedRepositoryCases {
     return Path.of("src/test/released", name).toAbsolutePath();
   }
 
+  static Path getCopy(String name) {
+    return Path.of("target/released-copy", name).toAbsolutePath();
+  }
+
   /** Returns a cluster on a copy of the repository in {@code src/test/released/name}. */
   static ClusterFixture createFixture(String name) {
     return createFixture(name, 0);
   }
 
   static ClusterFixture createFixture(String name, int agentCount) {
-    Path copy = Path.of("target/released-copy", name).toAbsolutePath();
+    Path copy = getCopy(name);
     try {
       FileUtils.deleteDirectory(copy.toFile());
       FileUtils.copyDirectory(getDirectory(name).resolve("repository").toFile(), copy.toFile());

@@ -1,6 +1,7 @@
 package dev.tallow.tests.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tallow.devcluster.ClusterSpec;
@@ -19,13 +20,19 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.commons.io.FileUtils;
+import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
+import org.apache.hadoop.hbase.client.ResultScanner;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -35,6 +42,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
  * to {@code src/test/released/VERSION}.
  */
 class ReleasedRepositoryWriter {
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final String TENANT = ReleasedRepositoryCases.TENANT;
   private static final byte[] KEY = {'k'};
   private static final Path OUTPUT = Path.of("target/released-repository").toAbsolutePath();
@@ -45,6 +53,8 @@ class ReleasedRepositoryWriter {
           new ClusterSpec()
               .withRegionServers(1)
               .withSetting("full.chunk-size", "8KiB")
+              .withSetting("full.pack-size", "32KiB")
+              .withSetting("full.delta-threshold", "16KiB")
               .withSetting("remote.repository", OUTPUT.resolve("repository").toUri().toString()));
 
   /**
@@ -103,12 +113,16 @@ class ReleasedRepositoryWriter {
         admin.flush(table);
         admin.majorCompact(table);
         cli.runIncremental(TENANT);
-        if (round == 1) {
+        if (round == 0) {
+          FIXTURE.runJson("backup", "start", TENANT, "--full", "--wait");
+          updateRows(source, TableName.valueOf(TENANT, Shape.JSON.name()));
+        } else if (round == 1) {
           FIXTURE.runJson("backup", "start", TENANT, "--full", "--wait");
           admin.snapshot("original", TableName.valueOf(TENANT, Shape.JSON.name()));
           admin.cloneSnapshot("original", TableName.valueOf(TENANT, "clone"));
-          cli.waitUntilCurrent(List.of(TENANT), System.currentTimeMillis(), Duration.ofMinutes(5));
+          cli.waitUntilCurrent(List.of(TENANT), System.currentTimeMillis(), TIMEOUT);
           assertThat(cli.listBackups(TENANT)).anyMatch(backup -> backup.type().equals("table"));
+          writeAtRemoteSite(cli, raised);
         } else if (round == 2) {
           admin.modifyColumnFamily(
               raised, ColumnFamilyDescriptorBuilder.newBuilder(KEY).setMaxVersions(2).build());
@@ -120,7 +134,46 @@ class ReleasedRepositoryWriter {
       }
     }
     assertThat(FIXTURE.runCommand("verify", "--deep").exitCode()).isZero();
+    await().atMost(TIMEOUT).until(ReleasedRepositoryWriter::hasParity);
+    putRow(source, TableName.valueOf(TENANT, "raised"), ReleasedFormat5IT.UNFOLDED_ROW);
+    cli.waitUntilRestorable(TENANT, System.currentTimeMillis());
     finishRepository(FIXTURE, OUTPUT, digestsByBackup);
+    StoppedRepository repository = new StoppedRepository(OUTPUT);
+    repository.storePages();
+    repository.assertHasEveryKindOfEntry();
+  }
+
+  /** Changes a few rows of each chunk, so that the next full stores deltas. */
+  private static void updateRows(Connection source, TableName name) throws IOException {
+    try (Table table = source.getTable(name);
+        ResultScanner scanner = table.getScanner(new Scan())) {
+      int rowIndex = 0;
+      for (Result row : scanner) {
+        if (rowIndex++ % 20 == 0) {
+          table.put(
+              new Put(row.getRow()).addColumn(CellUtil.cloneFamily(row.rawCells()[0]), KEY, KEY));
+        }
+      }
+    }
+  }
+
+  /** Gives the log a term in which the remote site is primary. */
+  private static void writeAtRemoteSite(TallowCli cli, TableName name) throws Exception {
+    cli.runJson("standby", "switchover", TENANT, "--to", "remote");
+    putRow(FIXTURE.getConnection(Site.REMOTE), name, "remote");
+    cli.waitUntilCurrent(List.of(TENANT), System.currentTimeMillis(), TIMEOUT);
+    cli.runJson("standby", "switchover", TENANT, "--to", "source");
+    cli.waitUntilCurrent(List.of(TENANT), System.currentTimeMillis(), TIMEOUT);
+  }
+
+  private static void putRow(Connection connection, TableName name, String row) throws IOException {
+    try (Table table = connection.getTable(name)) {
+      table.put(new Put(Bytes.toBytes(row)).addColumn(KEY, KEY, KEY));
+    }
+  }
+
+  private static boolean hasParity() {
+    return !FileUtils.listFiles(OUTPUT.toFile(), new String[] {"members"}, true).isEmpty();
   }
 
   /** Stops the server, and writes the master key and the digests beside its repository. */
@@ -134,5 +187,7 @@ class ReleasedRepositoryWriter {
     new ObjectMapper()
         .writerWithDefaultPrettyPrinter()
         .writeValue(output.resolve("digests.json").toFile(), digestsByBackup);
+    // The binding names this cluster, and would keep every other one's server out.
+    FileUtils.deleteDirectory(output.resolve("repository/cluster").toFile());
   }
 }

@@ -32,8 +32,8 @@ import org.junit.jupiter.api.io.TempDir;
 /**
  * Follows the rolling upgrade of docs/install.md under load, from an earlier release to this build.
  * The daemons change with a backlog in the spool and the earlier plugin running. One earlier agent
- * and one earlier server stay for a while, and must harm nothing. The earlier release also holds one
- * tenant, and promotes another, which fails back after the upgrade. Run it with {@code
+ * and one earlier server stay for a while, and must harm nothing. The earlier release also holds
+ * one tenant, and promotes another, which fails back after the upgrade. Run it with {@code
  * -Dit.test=RollingUpgradeTrial -Dupgrade.from=DIRECTORY_OF_THAT_RELEASE}.
  */
 class RollingUpgradeTrial {
