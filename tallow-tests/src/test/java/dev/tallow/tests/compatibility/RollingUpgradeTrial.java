@@ -21,6 +21,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
@@ -40,6 +44,7 @@ class RollingUpgradeTrial {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   private static final Duration PHASE = Duration.ofSeconds(40);
   private static final List<String> TENANTS = List.of("acme", "globex", "initech", "umbrella");
+  private static final int CONCURRENT_RESTORES = 4;
   private static final String HELD = "held";
   private static final String PROMOTED = "promoted";
 
@@ -93,6 +98,8 @@ class RollingUpgradeTrial {
 
       upgradeDaemons(cli, cuts);
       upgradePlugin(cli, cuts);
+      String promotedId =
+          cli.runJson("standby", "failback", PROMOTED, "--dry-run").path("promoted_id").asText();
       long promotedCut = failBack(cli, promotedHistory);
       for (Role role : List.of(Role.SERVER, Role.AGENT)) {
         attemptRollback(cli, role);
@@ -113,12 +120,11 @@ class RollingUpgradeTrial {
       checkCopies(cli, remote, heldHistory, HELD, end, cuts);
       for (HistoryWorkload workload : List.of(originHistory, promotedHistory)) {
         workload.check(PROMOTED, source, PROMOTED, Cut.at(end)).requireValid();
-        checkCopies(cli, remote, workload, PROMOTED, end, List.of(promotedCut, end));
+        checkCopies(cli, remote, workload, PROMOTED, end, List.of(end));
+        checkRestores(cli, remote, workload, promotedId, List.of(promotedCut));
       }
-      originHistory
-          .check(PROMOTED, remote, cli.restoreTime(PROMOTED, cuts.get(0)), Cut.at(cuts.get(0)))
-          .requireValid();
-      checkBackup(cli, remote, promotedHistory, PROMOTED, promotedFull);
+      checkRestores(cli, remote, originHistory, PROMOTED, cuts.subList(0, 1));
+      checkBackup(cli, remote, promotedHistory, promotedId, promotedFull);
       for (TallowCli.BackupStatus backup : oldBackups) {
         checkBackup(cli, remote, history, TENANTS.get(0), backup);
       }
@@ -139,9 +145,31 @@ class RollingUpgradeTrial {
       List<Long> cuts)
       throws Exception {
     history.check(tenant, remote, tenant, Cut.at(end)).requireValid();
-    for (long cut : cuts) {
-      history.check(tenant, remote, cli.restoreTime(tenant, cut), Cut.at(cut)).requireValid();
+    checkRestores(cli, remote, history, tenant, cuts);
+  }
+
+  /** {@code tenant} is a name or an id. */
+  private static void checkRestores(
+      TallowCli cli, Connection remote, HistoryWorkload history, String tenant, List<Long> cuts)
+      throws Exception {
+    ExecutorService executor = Executors.newFixedThreadPool(CONCURRENT_RESTORES);
+    try {
+      Map<Long, Future<String>> namespacesByCut = new TreeMap<>();
+      for (long cut : cuts) {
+        namespacesByCut.put(cut, executor.submit(() -> cli.restoreTime(tenant, cut)));
+      }
+      for (Map.Entry<Long, Future<String>> restore : namespacesByCut.entrySet()) {
+        history
+            .check(getName(tenant), remote, restore.getValue().get(), Cut.at(restore.getKey()))
+            .requireValid();
+      }
+    } finally {
+      executor.shutdownNow();
     }
+  }
+
+  private static String getName(String tenant) {
+    return tenant.replaceFirst("@.*", "");
   }
 
   private static void checkBackup(
@@ -152,7 +180,7 @@ class RollingUpgradeTrial {
       TallowCli.BackupStatus backup)
       throws Exception {
     history
-        .check(tenant, remote, cli.restoreBackup(tenant, backup), Cut.at(backup.cut()))
+        .check(getName(tenant), remote, cli.restoreBackup(tenant, backup), Cut.at(backup.cut()))
         .requireValid();
   }
 
