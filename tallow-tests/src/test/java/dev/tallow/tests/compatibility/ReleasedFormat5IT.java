@@ -3,6 +3,7 @@ package dev.tallow.tests.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.File;
@@ -24,7 +25,11 @@ class ReleasedFormat5IT extends ReleasedRepositoryCases {
 
   private static final String NAME = "format-5";
 
-  @RegisterExtension static final ClusterFixture FIXTURE = createFixture(NAME);
+  /** A server deletes the parity of fulls that are smaller than its threshold. */
+  @RegisterExtension
+  static final ClusterFixture FIXTURE =
+      createFixture(
+          NAME, new ClusterSpec().withAgents(0).withSetting("full.delta-threshold", "16KiB"));
 
   /** It is deleted before the server starts, so that only the stored parity can rebuild it. */
   private static final File LOST_PACK = deleteLargestPack();

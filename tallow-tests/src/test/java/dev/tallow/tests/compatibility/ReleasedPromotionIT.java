@@ -3,6 +3,7 @@ package dev.tallow.tests.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -24,7 +25,8 @@ class ReleasedPromotionIT extends ReleasedRepositoryCases {
   private static final String NAME = "format-4-promoted";
   private static final byte[] KEY = {'d'};
 
-  @RegisterExtension static final ClusterFixture FIXTURE = createFixture(NAME, 1);
+  @RegisterExtension
+  static final ClusterFixture FIXTURE = createFixture(NAME, new ClusterSpec().withAgents(1));
 
   ReleasedPromotionIT() {
     super(FIXTURE, NAME);

@@ -36,10 +36,10 @@ abstract class ReleasedRepositoryCases {
 
   /** Returns a cluster on a copy of the repository in {@code src/test/released/name}. */
   static ClusterFixture createFixture(String name) {
-    return createFixture(name, 0);
+    return createFixture(name, new ClusterSpec().withAgents(0));
   }
 
-  static ClusterFixture createFixture(String name, int agentCount) {
+  static ClusterFixture createFixture(String name, ClusterSpec spec) {
     Path copy = getCopy(name);
     try {
       FileUtils.deleteDirectory(copy.toFile());
@@ -48,9 +48,7 @@ abstract class ReleasedRepositoryCases {
       throw new UncheckedIOException(e);
     }
     return new ClusterFixture(
-        new ClusterSpec()
-            .withRegionServers(1)
-            .withAgents(agentCount)
+        spec.withRegionServers(1)
             .withSetting("remote.repository", copy.toUri().toString())
             .withSetting(
                 "repository.key-file", getDirectory(name).resolve("repository.key").toString())
