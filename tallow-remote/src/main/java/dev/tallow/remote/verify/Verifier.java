@@ -58,7 +58,13 @@ public final class Verifier {
       long byteCount,
       List<String> problems,
       List<String> quarantined,
-      List<Window> windows) {}
+      List<Window> windows) {
+    /** A pass reports a missing object once for each of its runs. */
+    public Report {
+      problems = problems.stream().distinct().toList();
+      quarantined = quarantined.stream().distinct().toList();
+    }
+  }
 
   public Verifier(Repository repository) {
     this(repository, InstantSource.system());

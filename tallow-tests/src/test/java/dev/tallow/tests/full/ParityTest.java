@@ -60,6 +60,7 @@ class ParityTest extends DeltaTestBase {
     runScrubber();
 
     assertThat(packs).noneMatch(Files::exists);
+    assertThat(verifyTenant().quarantined()).isNotEmpty().doesNotHaveDuplicates();
     assertThat(listStates(first)).containsExactly(Backup.State.FAILED);
   }
 
