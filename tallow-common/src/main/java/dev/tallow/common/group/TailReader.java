@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a tenant's newest log from any process, and writes nothing. It pins no pack: if a fold
@@ -23,12 +24,14 @@ public final class TailReader {
    * The log {@code (from, to]}. A catalog that is read later has segments up to {@code from}.
    *
    * @param frames in order; the times that they do not cover are idle
+   * @param idleClockErrorMillis the clock error of those idle times; the greatest of the tails
    */
-  public record UnfoldedLog(long from, long to, List<LogFrame> frames) {
+  public record UnfoldedLog(
+      long from, long to, List<LogFrame> frames, @Nullable Long idleClockErrorMillis) {
     /** Returns this log as contiguous segments, whose parts go to {@code sink}. */
     public List<Segment> mergeFrames(RunFormat format, SegmentMerger.PartSink sink)
         throws IOException {
-      return new FrameMerger(format, sink, null).mergeFrames(from, to, frames);
+      return new FrameMerger(format, sink, idleClockErrorMillis).mergeFrames(from, to, frames);
     }
   }
 
@@ -70,6 +73,7 @@ public final class TailReader {
   private Optional<UnfoldedLog> tryRead(TenantId tenant, long maxBytes) throws IOException {
     Attachments attachments = catalog.refreshAttachments(tenant);
     List<LogFrame> frames = new ArrayList<>();
+    List<Long> idleClockErrors = new ArrayList<>();
     long to = attachments.logEnd();
     long remainingBytes = maxBytes;
     for (Attachment attachment : attachments.tails()) {
@@ -100,8 +104,14 @@ public final class TailReader {
         scan.frames().stream().filter(frame -> frame.getTo() <= end).forEach(frames::add);
         remainingBytes -= scan.end().byteCount() - attachment.folded().byteCount();
         to = end;
+        Optional.ofNullable(tail.idleClockErrorMillis()).ifPresent(idleClockErrors::add);
       }
     }
-    return Optional.of(new UnfoldedLog(attachments.logEnd(), to, frames));
+    return Optional.of(
+        new UnfoldedLog(
+            attachments.logEnd(),
+            to,
+            frames,
+            idleClockErrors.stream().max(Long::compare).orElse(null)));
   }
 }

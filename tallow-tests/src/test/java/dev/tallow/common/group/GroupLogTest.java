@@ -45,6 +45,20 @@ class GroupLogTest extends GroupLogFixture {
   }
 
   @Test
+  void unfoldedLogKeepsTheClockErrorOfIdleFrames() throws IOException {
+    first.commitFrame(
+        ACME, LogFrame.encode(0, Segment.ofIdle(10, 30).withClockError(9L), List.of()));
+
+    assertThat(
+            new TailReader(second.logs, second.catalog)
+                .readUnfoldedLog(ACME, 1 << 20)
+                .mergeFrames(
+                    second.logs.getStorage().getRunFormat(ACME), RunFormat.Encoded::object))
+        .extracting(Segment::clockErrorMillis)
+        .containsExactly(9L);
+  }
+
+  @Test
   void idleFrameNeedsNoPack() throws IOException {
     first.commitFrame(ACME, LogFrame.ofIdle(0, 10, 500));
 
