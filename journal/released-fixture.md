@@ -24,3 +24,12 @@ overwrote the column, which is why the later digests were equal. The source's fi
 `VersionLimitTest` shows the same race on a region without the plugin. It is HBase's own change of answer.
 
 The plugin now prevents it; see [plugin-version-limits.md](plugin-version-limits.md#uncovered-versions).
+
+## Format 5
+
+The writer now also switches the tenant to the remote site and back, stores a full with deltas and parity, and kills the server with one row only in its group log. It asserts that each is present.
+
+- **Pages** need two hours and hundreds of entries, so the writer calls the product's `Pager` with small limits on the stopped repository.
+- **The first attempt had no delta.** The baseline ran before the tables had rows, so the second full had no base. The writer takes one more full.
+- **The first test never rebuilt its pack.** A server with the default `full.delta-threshold` deletes the parity of such small fulls. The test now sets the writer's value, and deletes a pack before the server starts, so that only the stored parity can rebuild it.
+- **`cluster/` is omitted,** because it names the writer's cluster. Like the earlier ones, this repository has no spool.
