@@ -30,6 +30,7 @@ Reading the real check for that showed a difference: it needed a standby that fo
 
 The plan had left `promote --offline` for later. Reading the runbooks showed what that meant: if the remote site was destroyed during an exercise, the only surviving copy stayed read-only, and the kill switch does not lift a role.
 The coordinator already handled a record without a valid tag (R8). The command now writes one. Accepting it must take the term's number from that record, or a later term's sequence ids would lie below the source's (R1).
+On a dev cluster with its server killed, the command made the source writable. The restarted server fenced it again; after `promote --to source --keep-copy` and a rejoin, both sites had every row. A new, empty remote site was not tried.
 
 ## Other changes
 

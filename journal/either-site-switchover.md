@@ -45,4 +45,5 @@ In the first two, closing the old primary's regions took 5.6 s, and the drain 2.
 
 - A tenant that has switched over cannot rejoin a source that has given its namespace a new id, unless that namespace is dropped. `default` cannot be dropped, so it stays at the remote site after the source is rebuilt. A way: hand it over to the new id, as a branch is.
 - Compression and the activation's timeout came [later](either-site-activation.md).
+- [Where the time goes](either-site-downtime.md) has later measurements.
 - The log of a site that is not primary is retried with a backoff of up to 16 s, which can delay the first recovery point after a long activation.

@@ -158,7 +158,9 @@ final class StandbyCommand {
               promotion.promoteNamespace(name);
             }
             promoted.add(name);
-          } catch (RefusedException | IOException e) {
+          } catch (RefusedException e) {
+            refusals.add(Failures.describeFailure(e));
+          } catch (IOException e) {
             refusals.add("tenant %s: %s".formatted(name, Failures.describeFailure(e)));
           }
         }
