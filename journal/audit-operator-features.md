@@ -15,7 +15,7 @@ Every comparison is of the count and a hash of all visible versions, read with t
 | --- | --- |
 | `history` of a row with three puts and a delete | All four, in order, for both sizes. A restore to the third one's `restore_time` has the second value. |
 | `export` as JSON lines, parsed with `Bytes.toBytesBinary` | Equal to the source, for both sizes |
-| `export` as HFiles, loaded into an HBase without Tallow | Equal to the source, after the first finding below |
+| `export` as HFiles, loaded into an HBase without Tallow | Equal to the source for the small tenant, and for the large one's table of 292 MB. Its other table did not load; see the first finding. |
 | Stored bytes against `hdfs dfs -du` of `log/` and `fulls/` | 109.1 kB against 109.4; 155 MB against 165. The copy, which omits unreferenced objects, takes 156 MB. |
 | `repository copy` under writes, and again after them | Every tenant is copied. |
 | The repository is deleted, and the copy runs again | It is refused, and the copy is unchanged. |
@@ -27,7 +27,7 @@ Every comparison is of the count and a hash of all visible versions, read with t
 
 | finding | fix |
 | --- | --- |
-| The manual's bulk load failed: a table of 120 MB has 75 files, and HBase refuses over 32 for one region. | The manual creates the table with its split keys, and raises that limit. Split keys alone would not do for large regions. |
+| The manual's bulk load failed: a table of 120 MB has 75 files, and HBase refuses over 32 for one region. | The manual creates the table with its split keys, and raises that limit. Split keys alone would not do for large regions. **The corrected steps were checked against HBase's source, and not run.** |
 | A restore from the copy had no clock uncertainty, for a cut in idle log that was not yet folded. | The reader of unfolded log keeps that error, as a fold does. `GroupLogTest.unfoldedLogKeepsTheClockErrorOfIdleFrames` |
 | `history` calls the time before a tenant's protection a gap. | The manual says so. |
 | At a rebuilt remote site, a tenant that has ever switched over has a fenced standby. The runbook said that standbys reload by themselves. Seen when [format 5's repository](released-fixture.md) was opened. | The runbook has the rejoin. That step was not run. |

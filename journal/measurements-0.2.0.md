@@ -372,3 +372,27 @@ The methods are those of [Performance](../docs/performance.md), under "Cost" (at
 | restore with 0.7 GB of scattered updates and deletes in the log | 10.5 (9.0 to 12.0) | 9.1 (8.3 to 9.4) |
 | full after those updates | 22.5 (20.7 to 24.6) | 13.0 (12.8 to 14.0) |
 | its restore | 9.0 (7.1 to 9.6) | 6.8 (6.6 to 6.8) |
+
+## Restore and standby, as last published
+
+Release 0.2.0.
+
+| measure | result | method |
+| --- | --- | --- |
+| Restore of 2.1 GB on one server | 12.8 s, then 8.6 and 7.8 s in the same JVM; 45 to 97 MB/s per core | `RestoreBenchmark -Dbenchmark.full-mib=2048`: a full of 137-byte cells and 672 log parts, four threads, an idle machine with one disk. Includes DDL; every row of the last restore is checked. Replay by puts runs at 60 to 69 MB/s. |
+| Standby applying one tenant's log on one server | 27 to 68 MB/s as puts (40 to 120 MB); 191 to 274 MB/s as HFiles (480 MB) | `StandbyBenchmark -Dcall.millis=3 -Dstream.mbps=160`: random rows of 1 kB in 32 regions; three runs at a load average of about 90 |
+
+## Commands, as last published
+
+Release 0.2.0, `CommandBenchmark -Dbenchmark.tenants=N`, with one agent and one server. Ten tenants write, and the others have no tables.
+Figures are the median of three calls, in seconds. The load average was up to 180, which about doubles a command's start-up.
+
+| command | 10 tenants | 4,000 tenants |
+| --- | --- | --- |
+| `status` | 0.7 | 1.1 to 3.7, depending on that load |
+| `GET /v1/status`; `GET /metrics` | 0.03; 0.02 | 0.46; 0.14 |
+| `explain`, `events`, `report`, `audit`, `backup list` | 0.6 to 1.0 | 0.7 to 1.8 |
+| `backup start --incremental` | 2.0 | 3.8 |
+| full, restore and drill of a small tenant | 8.0, 2.9, 5.3 | 10.9, 4.1, 6.2 |
+| promotion and failback of a small tenant | 1.0; not measured | 3.3; 47 |
+| `check`, `hold --all`, `keys retire`, `verify` | 4.1, 1.0, 1.8, 1.1 | 9.9, 21, 26, 89 |
