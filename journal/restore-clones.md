@@ -35,3 +35,23 @@ The master's listing of snapshots reads a file of each, and restores called it t
 
 The catalog learns of a standby's lost file or rollback only at the second check. A snapshot in between lacked rows, and nothing in its manifest or clone showed that.
 The server now scrubs the standby table and reads its mark after each snapshot, before it stores the record (`SnapshotKeeperTest`).
+
+## Results
+
+A table of 48 regions on one RegionServer, with 10,000 overwrites and 1,000 deletes after the snapshot. The times are the job's, and every restore had the source's digest.
+**The machine's 32 cores had a load average of 270 to 580**, so only the ratios mean anything. The runs at 0.25 GB alternated.
+
+| seconds | 0.25 GB | 2 GB |
+| --- | --- | --- |
+| by cloning | 54, 34, 28 | 34 (one run) |
+| from the repository, same build | 34, 18, 35 | not run |
+| stock HBase's clone of a snapshot | 15, 9, 25 | not run |
+
+The 2 GB run was ended early, and release 0.4.0 was not run. So the target of 10 s is not shown. The one run at 2 GB suggests that the bytes do not matter.
+
+Of the first run's 54 s, HBase's two clones took 14 and 18 s, and disabling the staging table 8 s; the replay and the scrub took 6 s. The time is thus about three passes over the regions, where a stock clone has one.
+At 0.25 GB that is slower than a copy, which is a reason for the threshold. With 2,000 regions, 60 s needs a master that opens or closes 100 regions a second.
+Taking the second snapshot with a flush would save the disabling. To save a clone, the log would have to be applied to the target table while the plugin refuses its clients.
+
+`CloneRestoreIT` passed on two seeds. It compares the two paths for families with 1, 2 and 10 versions, and the fallback for a family TTL and a cell TTL. The other excluded kinds of family have no test of their fallback.
+No fault was injected into a clone's steps, and the simulation does not have them.
