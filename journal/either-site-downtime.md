@@ -21,7 +21,7 @@ Tallow's own steps take 2.5 to 2.9 s, and HBase's closing and opening the rest.
 
 ## Changes
 
-None was measured alone: the development machine's load average was 200 to 480, where the same switchover stopped writes for 12 to 22 s.
+The figures above include all but the third. None was measured alone: the development machine's load average was 200 to 480, where the same switchover stopped writes for 12 to 22 s.
 
 | change | expected gain |
 | --- | --- |
@@ -29,6 +29,11 @@ None was measured alone: the development machine's load average was 200 to 480, 
 | Polls after 50 ms instead of 100, and of the servers' barriers after 100 ms instead of 250 | 0.2 s |
 | 16 threads close regions and 16 open them, as the manual now recommends. The figures above had 3 and 8. | The closes, as far as the machine has cores |
 | A silent site costs a step 200 ms instead of 4 s. | 4 to 8 s of a promotion after a switchover |
+
+With the 16 threads, the median until every region was writable was 9.8 s in 20 switchovers, against 12.1 s in the four above. The machines then lost CPU time to their hosts, and single switchovers ranged from 5.5 to 17.9 s, so that gain is not certain.
+Three times the bytes took no longer. The machines' disks had no room for eight times.
+400 small tenants were promoted in 46 s in one run of the earlier build, and in 68 and 94 s in two of the later one on another machine. Whether the machine or the build caused that was not examined.
+In one run an agent exited before the first switchover. Its log was lost; other runs on those machines failed to start because a port was in use.
 
 ## What stands in the way
 
