@@ -3,6 +3,7 @@ package dev.tallow.tests.compatibility;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Node;
 import dev.tallow.devcluster.Role;
@@ -98,6 +99,7 @@ class RollingUpgradeTrial {
 
       upgradeDaemons(cli, cuts);
       upgradePlugin(cli, cuts);
+      long pluginUpgradeEnd = cuts.get(cuts.size() - 1);
       String promotedId =
           cli.runJson("standby", "failback", PROMOTED, "--dry-run").path("promoted_id").asText();
       long promotedCut = failBack(cli, promotedHistory);
@@ -129,9 +131,21 @@ class RollingUpgradeTrial {
         checkBackup(cli, remote, history, TENANTS.get(0), backup);
       }
       cli.runJson("verify", "--deep");
-      assertThat(cli.runJson("events").findValuesAsText("type"))
-          .doesNotContain(
-              "capture_loss", "cap_breach", "corruption", "repository_loss", "chain_mismatch");
+      checkEvents(cli, pluginUpgradeEnd);
+    }
+  }
+
+  /** The only loss is the promoted copy's log from before the remote site had the new plugin. */
+  private static void checkEvents(TallowCli cli, long pluginUpgradeEnd) throws Exception {
+    JsonNode events = cli.runJson("events");
+    assertThat(events.findValuesAsText("type"))
+        .doesNotContain("cap_breach", "corruption", "repository_loss", "chain_mismatch");
+    for (JsonNode event : events.findParents("type")) {
+      if (event.path("type").asText().equals("capture_loss")) {
+        assertThat(event.path("tenant").asText()).isEqualTo(PROMOTED);
+        assertThat(event.path("message").asText()).contains("ran without the plugin");
+        assertThat(TallowCli.parseTime(event, "gap_to")).isBetween(1L, pluginUpgradeEnd);
+      }
     }
   }
 
