@@ -86,7 +86,8 @@ public final class DataNodeMonitor {
   }
 
   List<DatanodeInfo> listSuspects() {
-    return suspects.asMap().values().stream().map(Target::node).toList();
+    // A stream of the view has a fixed size, and fails if a suspect is added or removed meanwhile.
+    return List.copyOf(suspects.asMap().values()).stream().map(Target::node).toList();
   }
 
   /** Increases whenever a DataNode becomes suspect. */

@@ -1,6 +1,7 @@
 package dev.tallow.hbase.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
@@ -67,6 +69,24 @@ class DataNodeMonitorTest {
 
     assertThat(pipeline).containsExactly(HEALTHY.getXferPort());
     interrupted.await();
+  }
+
+  @Test
+  void suspectsCanBeListedWhileTheyChange() {
+    List<DatanodeInfo> nodes =
+        IntStream.range(2, 60).mapToObj(DataNodeMonitorTest::createNode).toList();
+    nodes.stream().skip(1).forEach(node -> silentAddresses.add(node.getXferAddr()));
+    var block = new LocatedBlock(new ExtendedBlock("pool", 1), nodes.toArray(DatanodeInfo[]::new));
+    Configuration configuration = new Configuration(false);
+
+    while (monitor.listSuspects().size() < silentAddresses.size()) {
+      monitor.recordBlock(block, configuration);
+      monitor.checkRecentNodes();
+    }
+    silentAddresses.clear();
+    while (!monitor.listSuspects().isEmpty()) {
+      assertThatCode(monitor::listSuspects).doesNotThrowAnyException();
+    }
   }
 
   @Test
