@@ -1,5 +1,55 @@
 # The live log's results
 
+## Third measurement
+
+42776a19, with the changes for the [peaks](live-log-peaks.md) and for the [servers](live-log-servers.md), against 0827f16c. The [method](#method) is the first measurement's. Both builds ran under the harness of 42776a19, so both had its JVM options, with huge pages.
+Before the first run, the machine's memory was touched and a cluster was started once; no run then came near its timeout.
+
+**The worst tenant's age is 1.1 to 1.2 s at its median. Two runs of three meet the targets for the p99 of age and lag, and all meet those for the maximum. Agents and servers cost what the release does, and the standby's RegionServers about a third more.**
+
+All six runs were valid, at 83.0 to 83.6 MB/s. Each restored two points and compared all 400 standbys, 14.9 to 15.0 million rows, with none wrong and no event.
+
+| build | CPU wait, s | age, s: median, p99, max, bound | lag, s: median, p99, max, bound | core-s/GB: daemons | standby | added calls/s | link bytes per WAL byte |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 0827f16c | 34 | 11.8, 13.9, 13.9, 15.1 | 12.9, 16.0, 16.0, 17.2 | 59.1 | 50.3 | 1,282 | 0.4258 |
+| 42776a19 | 5 | 1.22, 1.87, 1.89, 2.39 | 1.77, 2.43, 2.53, 3.05 | 55.9 | 63.5 | 616 | 0.4302 |
+| 0827f16c | 5 | 11.2, 13.9, 13.9, 15.4 | 12.2, 15.0, 15.0, 16.2 | 55.9 | 46.7 | 1,297 | 0.4326 |
+| 42776a19 | 2 | 1.11, 1.96, 2.00, 2.49 | 1.68, 2.47, 2.75, 3.24 | 55.8 | 79.1 | 648 | 0.4293 |
+| 0827f16c | 5 | 11.9, 15.8, 15.8, 17.2 | 13.1, 17.0, 17.0, 18.4 | 53.0 | 42.2 | 1,296 | 0.4352 |
+| 42776a19 | 3 | 1.17, 2.84, 3.25, 3.72 | 1.70, 3.25, 3.65, 4.14 | 51.7 | 61.8 | 541 | 0.4316 |
+
+| build | calls/s, log alone: source, remote | beside the full | cores, log alone: agents, servers, standby | beside the full | link goodput |
+| --- | --- | --- | --- | --- | --- |
+| 0827f16c | 441, 949 | 595, 1,109 | 2.44, 2.48, 4.19 | 3.33, 2.67, 3.73 | 64% |
+| 42776a19 | 306, 418 | 496, 673 | 2.17, 2.49, 5.29 | 3.53, 3.16, 4.18 | 74% |
+| 0827f16c | 458, 947 | 604, 1,126 | 2.30, 2.36, 3.89 | 3.32, 2.70, 4.17 | 65% |
+| 42776a19 | 307, 449 | 503, 719 | 2.13, 2.51, 6.59 | 3.33, 2.99, 4.40 | 72% |
+| 0827f16c | 456, 948 | 591, 1,138 | 2.18, 2.24, 3.52 | 3.27, 2.66, 4.11 | 61% |
+| 42776a19 | 296, 353 | 505, 676 | 2.13, 2.16, 5.14 | 3.51, 3.07, 4.44 | 75% |
+
+| stage beside the full, ms: median, p99 | first run | second run | third run |
+| --- | --- | --- | --- |
+| age at the seal | 231, 714 | 223, 613 | 225, 837 |
+| age at sending | 264, 801 | 248, 643 | 251, 935 |
+| age at the server | 403, 1,208 | 396, 1,241 | 386, 1,204 |
+| group commit | 52, 249 | 41, 131 | 44, 133 |
+| age at the receipt | 722, 1,230 | 697, 1,232 | 699, 1,672 |
+| a standby's step | 104, 376 | 92, 432 | 91, 374 |
+| its record | 355, 796 | 255, 858 | 244, 793 |
+
+### What stands in the way
+
+| target | result | obstacle |
+| --- | --- | --- |
+| age: p99 of 2 s, at most 4 | p99 missed once, with 2.84 s | The pass interval and the median receipt take 1.45 s, so any pause of half a second exceeds it. In that run a frame was already over 2 s old at its sending. The cause was not recorded. |
+| lag: p99 of 3 s, at most 5 | p99 missed in the same run, with 3.25 s | It follows the age by 0.4 to 0.6 s. |
+| 20 core-s/GB in agents and servers | 52 to 56 | The servers fell from 37 to between 26 and 30. The release fell too, from 62 to 56 in all, so some of that is the JVM options or the host. The [profile](live-log-servers.md#evidence) is flat. The two encodings, their decodings and the compiler would exceed the target by themselves. |
+| 40 core-s/GB in the standby | 62 to 79, **worse** than the 54 to 63 before | Every cell enters a MemStore's skip list. The rise is only in the period of log alone; beside the full it is 50 to 53, against the release's 45 to 50. The early flushes probably moved the first flushes, and their compilation, into those 36 s. That was not profiled, and the standby's new snapshots are another candidate. |
+| 300 added NameNode calls/s | 541 to 648, against 538 to 568 before | Beside the full, three servers made 9.5 to 11.5 group commits a second, of about 15 calls each (counted in the code), where the budget has four commits. The remote figure also has the standby's own flushes, which the control lacks. The source adds about 200. |
+| link bytes within 2% | met: 1.010, 0.992 and 0.992 of the release's | |
+
+**Tuned replication was not measured at this load.** Its one run, the cluster that was started before the others, had not finished its setup of 400 tenants after 200 s. The [limits of the first measurement](#what-these-runs-do-not-show) still apply.
+
 ## Second measurement
 
 92521fbf, with [held batches](live-log-passes.md) and the [shorter path of a frame](live-log-stages.md), against 0827f16c. The [method](#method) is the first measurement's, except that both builds ran under the harness of 92521fbf, whose RegionServers use G1.
