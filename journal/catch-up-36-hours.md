@@ -1,6 +1,6 @@
 # The 36-hour outage in the `compressed` profile
 
-[Scale](../docs/scale.md#a-36-hour-outage-60-times-faster) has the figures and the plot. Every fifth sample is in
+[Scale](scale-0.3.0.md#a-36-hour-outage-60-times-faster) has the figures and the plot. Every fifth sample is in
 [outage-0.2.0.csv](data/outage-0.2.0.csv) and [outage-0.3.0.csv](data/outage-0.3.0.csv).
 
 | build | HDFS replicas | outcome |

@@ -26,7 +26,7 @@ that reason. With `hbase.split.writer.creation.bounded`, 32 MiB blocks for other
 
 There was time for three pairs of runs. The rule, fixed beforehand: start at 600 Mbps, go up by 200 if the new commit
 completes and sustains the rate, and otherwise go down. That gave 600, 800 and 600, so no rate has three runs. The
-figures are in docs/scale.md.
+figures are in scale-0.3.0.md.
 
 Two differences hold in every completed comparison: the outdated report after a server's pause is gone, and the catch-up's
 goodput is higher. The others are within the spread. The old commit's first run waited 395 s in all for the

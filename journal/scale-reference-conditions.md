@@ -1,6 +1,6 @@
 # The reference conditions on separate machines
 
-[Scale](../docs/scale.md) has the method and the figures. Every figure is one run, and the two releases
+[Scale](scale-0.3.0.md) has the method and the figures. Every figure is one run, and the two releases
 ran one after the other, not alternately.
 
 | run | build | cluster |

@@ -31,7 +31,7 @@ restarted with each change while the load ran, so the figures below are single o
 | | a pass divided its 32 MiB equally among 15 streams: about 1 MB/s for a server that wrote 3 to 6 | busy streams share what quiet ones leave | none by itself, because the shards were already full |
 | | after each pass, a shard read every tenant's queue in turn | concurrent reads | none by itself, for the same reason |
 | | with the shards half full, capture reads only the most delayed backlog, seals constantly and copies stragglers | `log.cap` raised to 5 TB | link 20 to 40 MB/s, median age 36 to 12 s, p99 falling from 310 s; the worst still rose, to 400 s |
-| | a shard reads, writes and commits in turn, about 10 MB/s here | new run with 24 shards and 8 agents; the default now follows `log.cap` | the figures in docs/scale.md |
+| | a shard reads, writes and commits in turn, about 10 MB/s here | new run with 24 shards and 8 agents; the default now follows `log.cap` | the figures in scale-0.3.0.md |
 
 ## Open after the first runs
 
@@ -66,7 +66,7 @@ The catch-up took twice its bound. After 50 s only the largest tenant was late, 
 ## The third run, and the other profiles
 
 `bench --attach` now drives the link emulator itself, so that a run of 90 minutes needs no operator, and
-a failed status read is retried. The figures are in docs/scale.md. Two rehearsals with 40 source
+a failed status read is retried. The figures are in scale-0.3.0.md. Two rehearsals with 40 source
 RegionServers came first; neither was left to finish its checks.
 
 | observation | cause | change | effect |
