@@ -240,6 +240,7 @@ interface StandbyFileCases {
       }
 
       replica.replaceTable(schema, staging);
+      replica.dropTable(staging);
 
       assertThat(
               StoreInventory.findRecordedLoss(getConfiguration(), tenant.getTableName())
