@@ -29,6 +29,8 @@ the [manual](../README.md#documentation) describes the present.
 - [Catalogs that a server does not own](live-log-catalog-memory.md)
 - [The standby's lag](live-log-lag.md)
 - [Where a frame's age arises](live-log-stages.md)
+- [The peaks of the worst tenant's age](live-log-peaks.md)
+- [The servers' CPU time and latency](live-log-servers.md)
 
 ## Either site as primary
 
@@ -39,6 +41,8 @@ the [manual](../README.md#documentation) describes the present.
 - [A rejoin is a baseline that agents load](either-site-rejoin.md)
 - [A region's role is fixed when it opens](either-site-roles.md)
 - [The switchover](either-site-switchover.md)
+- [A switchover that fails after its drain](either-site-activation.md)
+- [Where a switchover's time goes](either-site-downtime.md)
 
 ## Capture and the cap
 
@@ -173,6 +177,10 @@ the [manual](../README.md#documentation) describes the present.
 - [Restore: second round](speed-restore.md)
 - [Tallow's effect on tenants' writes](speed-tenant-writes.md)
 - [The live log on separate machines](scale-live-log.md)
+- [Measurements of the source site up to release 0.4.0](measurements-source-0.4.0.md)
+- [Scale runs of releases 0.2.0 and 0.3.0](scale-0.3.0.md)
+- [Where the time goes at full size](scale-time-breakdown.md)
+- [The targets of release 0.5.0](targets-0.5.0.md)
 
 ## Tests
 
@@ -187,6 +195,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Tests that failed without a fault in the product](tests-races.md)
 - [The tests of the faults that users of 0.2.0 found](findings-tests.md)
 - [A restart of ZooKeeper that stopped HBase's master](tests-zookeeper-restart.md)
+- [The fault campaign with the live log](faults-live-log.md)
 
 ## Audits and reviews
 
@@ -221,3 +230,7 @@ the [manual](../README.md#documentation) describes the present.
 - [Review of the checks that changed with the switchover](review-checks-switchover.md)
 - [Audit of held batches, the repository copy, history and export](audit-held-batches-and-copy.md)
 - [Audit of the switchover](audit-switchover.md)
+- [Test of the copy, the history, the export and stored bytes, from the manual](audit-operator-features.md)
+- [Tests before release 0.5.0](audit-release-0.5.0.md)
+- [Audit of release 0.5.0](audit-release.md)
+- [Review of the checks that changed for release 0.5.0](review-checks-release.md)

@@ -4,6 +4,7 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 
 ## Open
 
+- [A master's backlog outlasted the NameNode's pause, and stopped capture](bug-master-backlog-outlasts-its-cause.md)
 - [A power loss's gap begins at a region's opening, before the writes that survived](bug-power-loss-gap-begins-at-an-opening.md)
 - [An unreadable table keeps the gaps of its tenant's other tables open](bug-unreadable-table-blocks-table-fulls.md)
 
@@ -429,6 +430,12 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A burst of DDL gives gaps without any fault](bug-ddl-burst-gives-gaps.md)
 - [A spool's rollback raised the times of unread writes without a gap](bug-rollback-raises-times-without-gap.md)
 - [HBase's cleaner deleted the source's MOB values after a split](bug-source-loses-mob-files.md)
+- [Calls to DataNodes spin, and agents never recover](bug-datanode-calls-spin.md)
+- [Restores of a switched tenant failed, or became promoted tenants](bug-fence-logged-as-tenant-property.md)
+- [A region's opening waited 10 s on a full spool](bug-opening-waits-on-full-spool.md)
+- [After a failback to a rebuilt source, a new namespace inherited a dropped tenant's id](bug-rebuilt-source-ignores-drop.md)
+- [A RegionServer reported a spool's rollback again half a minute later](bug-repeated-capture-loss.md)
+- [Tenants stalled for half a minute when a paused server returned](bug-tail-close-starves.md)
 - [With every agent down, a breach's webhook waited for an agent](bug-breach-alert-waits-for-agent.md)
 - [A failback warns of removed changes although no client made one](bug-failback-warns-without-change.md)
 - [A repair waited for the comparison slots of other tenants' fulls](bug-repair-waits-for-comparison-slot.md)
