@@ -203,6 +203,7 @@ public final class HBaseRestoreTarget implements RestoreTarget {
    * that holds a clone of a standby.
    */
   public static void sealClone(
+      HBaseSite site,
       Admin admin,
       RestoreSpec spec,
       int index,
@@ -210,7 +211,10 @@ public final class HBaseRestoreTarget implements RestoreTarget {
       TableName staging,
       ClonedTable attribute)
       throws IOException {
-    sealTable(admin, spec, index, definition, staging, true, attribute::addTo);
+    // An attempt that died after this step has left an equal snapshot.
+    if (!new SnapshotDirectory(site).hasSnapshot(getSnapshotName(spec, index))) {
+      sealTable(admin, spec, index, definition, staging, true, attribute::addTo);
+    }
   }
 
   private static void sealTable(

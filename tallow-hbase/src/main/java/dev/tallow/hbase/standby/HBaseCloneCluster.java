@@ -177,7 +177,8 @@ public record HBaseCloneCluster(HBaseStandby standby) implements CloneCluster {
           ClonedTable.getPurgesName(clone.purgesId()),
           AppliedPurge.readAll(connection, name));
       try (Admin admin = replica.openAdmin()) {
-        HBaseRestoreTarget.sealClone(admin, spec, tableIndex, definition, name, clone);
+        HBaseRestoreTarget.sealClone(
+            standby.getSite(), admin, spec, tableIndex, definition, name, clone);
       }
     }
 
