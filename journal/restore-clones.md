@@ -53,5 +53,21 @@ Of the first run's 54 s, HBase's two clones took 14 and 18 s, and disabling the 
 At 0.25 GB that is slower than a copy, which is a reason for the threshold. With 2,000 regions, 60 s needs a master that opens or closes 100 regions a second.
 Taking the second snapshot with a flush would save the disabling. To save a clone, the log would have to be applied to the target table while the plugin refuses its clients.
 
-`CloneRestoreIT` passed on two seeds. It compares the two paths for families with 1, 2 and 10 versions, and the fallback for a family TTL and a cell TTL. The other excluded kinds of family have no test of their fallback.
-No fault was injected into a clone's steps, and the simulation does not have them.
+`CloneRestoreIT` passed on two seeds. It compares the two paths for families with 1, 2 and 10 versions, and the fallback for a family TTL and a cell TTL. `SnapshotInspectorTest` and `SnapshotClonerTest` have the other excluded families and DDL. The simulation has no clones.
+
+## Kills during a clone
+
+A one-off run on one server and one RegionServer, with no client writing. The table had four regions, and two rounds of overwrites and deletes with a major compaction after its snapshot.
+One process got SIGKILL in each restore, and was started again. All 11 restores completed with the source's 31,349 visible cells, and no earlier job's staging namespace remained.
+
+| the job was | the server died | the RegionServer died |
+| --- | --- | --- |
+| cloning the snapshot | clone | clone |
+| about to replay | clone | clone |
+| replaying | clone | repository, naming the failed write |
+| disabling the staging table | clone | clone |
+| sealed, without a layout | **reported the repository** | not tried |
+| publishing | clone | clone |
+
+After the kill of a sealed job, the second attempt failed on the first one's snapshot. The job copied the table, reported that path, and published the first attempt's clone, whose cells were right.
+An attempt now accepts that snapshot, and two more such kills reported a clone. No permanent test has this case. A snapshot that is still running when the next attempt seals can give the same wrong report.
