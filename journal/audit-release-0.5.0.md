@@ -34,11 +34,13 @@ After the upgrade that tenant rejoins under load and switches over. The held sta
 | --- | --- |
 | commit 2f842f2c | The upgrade, the failback, the hold, and all cuts of the five other tenants passed. The test then restored a cut of the promoted copy by name, which is refused as the manual says. That was the test's error; it now gives the id. |
 | commit 42776a19 | Every restore and standby, the full that 0.4.0 took of the promoted copy, `check` and `verify --deep` passed. **The last assertion, that no loss is reported, failed.** The machine ran out of threads for a while, without a visible effect. |
+| commit 14e85756 | Passed, with the replaced assertion below. |
 
 The promoted tenant had two `capture_loss` events, one for each remote RegionServer that "ran without the plugin". Their gaps reach from the first server's upgrade to the last RegionServer's restart, and `status` showed the tenant as stalled meanwhile.
 Those times really have no log: the plugin of 0.4.0 captures nothing at the remote site, so they were not restorable under 0.4.0 either. No other tenant had such an event.
 
 The product is unchanged, because the report is true; the changelog now announces it. Its cost is an alert for each remote RegionServer.
+The assertion was older than the trial's promoted tenant. Its replacement, which a second person checked, accepts only that tenant's gaps with that cause, ending before the plugin's upgrade does.
 
 ## The README's commands
 
