@@ -20,11 +20,22 @@ public final class RestoreSettings {
           20,
           "running restores and restored copies that a tenant's tokens may have");
 
+  /**
+   * Makes the time of a restore independent of the table's bytes. It is off because a clone can
+   * return cells that its cut lacks; turn it on for test copies. See
+   * journal/restore-clones-default.md.
+   */
+  public static final Setting<Boolean> CLONES =
+      Setting.ofBoolean(
+          "restore.clones",
+          false,
+          "let a restore to a recent time clone a snapshot of the standby");
+
   public static final Setting<Boolean> SNAPSHOTS =
       Setting.ofBoolean(
           "restore.snapshots",
           true,
-          "snapshot large standby tables, so that a restore to a recent time clones them");
+          "snapshot large standby tables, so that a restore to a recent time can clone them");
   public static final Setting<Duration> SNAPSHOT_INTERVAL =
       Setting.ofDuration(
           "restore.snapshot-interval", "1h", "time between the snapshots of a standby table");

@@ -93,6 +93,8 @@ public record SnapshotCloner(
       throw new RefusedException("the request has a row range");
     } else if (request.allowSuspect()) {
       throw new RefusedException("the request allows a suspect cut");
+    } else if (!settings.get().get(RestoreSettings.CLONES)) {
+      throw new RefusedException(RestoreSettings.CLONES.key() + " is false");
     } else if (!settings.get().get(RestoreSettings.SNAPSHOTS)) {
       throw new RefusedException(RestoreSettings.SNAPSHOTS.key() + " is false");
     }

@@ -28,6 +28,15 @@ import org.junit.jupiter.api.Test;
 
 /** The path that a restore takes, given a snapshot of the standby at its sync point. */
 class SnapshotClonerTest extends StandbyProtectionTestBase {
+  private Settings settings = new Settings(Map.of("restore.clones", "true"));
+
+  @Test
+  void defaultSettingsSelectTheRepository() throws IOException {
+    settings = new Settings(Map.of());
+
+    assertThat(selectPath(syncPoint, "copy").reason()).isEqualTo("restore.clones is false");
+  }
+
   @Test
   void ddlBetweenTheSnapshotAndTheCutSelectsTheRepository() throws IOException {
     long cut = fixture.time.addAndGet(1_000);
@@ -52,7 +61,6 @@ class SnapshotClonerTest extends StandbyProtectionTestBase {
     String name = StandbySnapshot.formatPrefix(TENANT) + "a";
     var snapshot =
         new StandbySnapshot(name, TABLE, syncPoint, syncPoint, syncPoint, 0, CONTENT.tombstones());
-    Settings settings = new Settings(Map.of());
     var context =
         new StandbyContext(
             fixture.catalog,

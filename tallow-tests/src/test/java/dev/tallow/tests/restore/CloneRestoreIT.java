@@ -47,6 +47,7 @@ class CloneRestoreIT {
       new ClusterFixture(
           new ClusterSpec()
               .withSetting("full.snapshot-pause", "1s")
+              .withSetting("restore.clones", "true")
               .withSetting("restore.snapshot-interval", "2s")
               .withSetting(CAP, NO_CAP));
 
