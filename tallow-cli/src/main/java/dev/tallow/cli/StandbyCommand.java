@@ -208,6 +208,7 @@ final class StandbyCommand {
             executor.submit(
                 () -> api.post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, Promotion.class)));
       }
+      ApiException retryableFailure = null;
       for (Map.Entry<String, Future<Promotion>> response : responses.entrySet()) {
         try {
           Promotion promotion = response.getValue().get();
@@ -218,16 +219,22 @@ final class StandbyCommand {
           }
         } catch (ExecutionException e) {
           Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
-          if (!all
-              || !(cause instanceof ApiException refusal)
-              || refusal.getStatusCode() == ApiException.UNAVAILABLE) {
+          if (!all || !(cause instanceof ApiException refusal)) {
             responses.values().forEach(other -> other.cancel(false));
             Throwables.throwIfUnchecked(cause);
             throw new IOException(cause.getMessage(), cause);
           }
-          refusals.add(refusal.getMessage());
-          pending.remove(response.getKey());
+          if (refusal.getStatusCode() == ApiException.UNAVAILABLE) {
+            // The cause may be this tenant's alone, so the other requests go on.
+            retryableFailure = refusal;
+          } else {
+            refusals.add(refusal.getMessage());
+            pending.remove(response.getKey());
+          }
         }
+      }
+      if (retryableFailure != null) {
+        throw retryableFailure;
       }
     }
 

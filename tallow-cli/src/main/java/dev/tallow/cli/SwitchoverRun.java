@@ -8,6 +8,7 @@ import dev.tallow.rpc.api.SwitchoverView;
 import dev.tallow.rpc.api.SwitchoverView.State;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,15 +44,20 @@ final class SwitchoverRun {
 
   /** Returns once each has ended. */
   void switchTenants(List<String> tenants) throws IOException, InterruptedException {
-    for (String name : tenants) {
-      try {
-        requestSwitchover(name);
-      } catch (ApiException e) {
-        if (tenants.size() == 1) {
-          throw e;
-        }
-        failures.add(e.getMessage());
+    List<String> pending = new ArrayList<>(tenants);
+    try {
+      new Poller(dryRun.isSet ? Duration.ZERO : timeout)
+          .poll(
+              () -> {
+                requestSwitchovers(pending, tenants.size() == 1);
+                return Optional.of(views);
+              },
+              () -> "no server accepted the request of " + pending);
+    } catch (IOException e) {
+      if (views.isEmpty()) {
+        throw e;
       }
+      failures.add(e.getMessage());
     }
     if (!dryRun.isSet) {
       waitForSwitchovers();
@@ -85,6 +91,30 @@ final class SwitchoverRun {
     return failures.isEmpty() ? 0 : TallowCommand.FAILURE;
   }
 
+  /** Removes from {@code pending} the tenants whose request is accepted or refused. */
+  private void requestSwitchovers(List<String> pending, boolean isOnlyTenant)
+      throws IOException, InterruptedException {
+    ApiException retryableFailure = null;
+    for (String name : List.copyOf(pending)) {
+      try {
+        requestSwitchover(name);
+        pending.remove(name);
+      } catch (ApiException e) {
+        if (isOnlyTenant) {
+          throw e;
+        } else if (e.getStatusCode() == ApiException.UNAVAILABLE) {
+          retryableFailure = e;
+        } else {
+          failures.add(e.getMessage());
+          pending.remove(name);
+        }
+      }
+    }
+    if (retryableFailure != null) {
+      throw retryableFailure;
+    }
+  }
+
   private void requestSwitchover(String name) throws IOException, InterruptedException {
     String path =
         ApiClient.formatPath(
@@ -95,14 +125,9 @@ final class SwitchoverRun {
             dryRun.isSet);
     views.put(
         name,
-        new Poller(dryRun.isSet ? Duration.ZERO : timeout)
-            .poll(
-                () ->
-                    Optional.of(
-                        command
-                            .getRemoteApi()
-                            .post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, SwitchoverView.class)),
-                () -> "no server accepted the request"));
+        command
+            .getRemoteApi()
+            .post(path, Map.of(), ApiClient.DEFAULT_TIMEOUT, SwitchoverView.class));
   }
 
   /** The servers enforce the timeout, until the target may be writable. */

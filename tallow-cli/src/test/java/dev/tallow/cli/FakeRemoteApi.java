@@ -2,16 +2,18 @@ package dev.tallow.cli;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.tallow.operations.access.Tokens;
+import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiJson;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Runs a command against a server whose responses the test supplies. */
+/** Runs a command against a server whose responses, or {@link ApiException}s, the test supplies. */
 final class FakeRemoteApi {
   private FakeRemoteApi() {}
 
@@ -23,7 +25,12 @@ final class FakeRemoteApi {
         exchange -> {
           try (exchange) {
             Object body = responses.apply(exchange.getRequestURI());
-            exchange.sendResponseHeaders(200, 0);
+            if (body instanceof ApiException failure) {
+              exchange.sendResponseHeaders(failure.getStatusCode(), 0);
+              body = Map.of("error", failure.getMessage());
+            } else {
+              exchange.sendResponseHeaders(200, 0);
+            }
             ApiJson.MAPPER.writeValue(exchange.getResponseBody(), body);
           }
         });

@@ -13,10 +13,13 @@ import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.receive.LogReceiver;
+import dev.tallow.remote.standby.Predecessors;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -34,14 +37,12 @@ public record BranchLog(Catalog catalog, LogReceiver receiver) {
   /** Returns the id of a namespace that is promoted, or whose sites have records. */
   private Optional<TenantId> findBranch(String namespace) throws IOException {
     Optional<TenantId> branch = Optional.empty();
-    for (TenantId tenant : catalog.listTenants()) {
-      if (tenant.name().equals(namespace)) {
-        Controls controls = catalog.findControls(tenant);
-        if (controls.getStandbySite() == Site.SOURCE) {
-          return Optional.of(tenant);
-        }
-        branch = controls.isActiveBranch() ? Optional.of(tenant) : branch;
+    for (TenantId tenant : Predecessors.listIncarnations(catalog, namespace)) {
+      Controls controls = catalog.findControls(tenant);
+      if (controls.getStandbySite() == Site.SOURCE) {
+        return Optional.of(tenant);
       }
+      branch = controls.isActiveBranch() ? Optional.of(tenant) : branch;
     }
     if (branch.isPresent()) {
       return branch;
@@ -87,15 +88,25 @@ public record BranchLog(Catalog catalog, LogReceiver receiver) {
 
   public CompletableFuture<?> receiveIdleRanges(Map<TenantId, Segment> ranges) throws IOException {
     Map<TenantId, Segment> branchRanges = new TreeMap<>();
-    for (Map.Entry<TenantId, Segment> range : ranges.entrySet()) {
-      TenantId branch = findBranch(range.getKey().name()).orElse(null);
-      // A switchover relies on the range's end, and needs the log to pass the id's registration.
-      if (branch != null && range.getValue().to() >= range.getKey().incarnation()) {
-        skipUncapturedLog(branch, range.getKey(), range.getValue().from(), 0);
-        branchRanges.put(branch, range.getValue());
-      }
-    }
+    // A range that is skipped here is part of the tenant's next one.
+    TenantLoops.readEach(
+            ranges.keySet(),
+            captured -> prepareIdleRange(captured, Objects.requireNonNull(ranges.get(captured))))
+        .forEach(
+            (captured, branch) ->
+                branch.ifPresent(id -> branchRanges.put(id, ranges.get(captured))));
     return receiver.receiveIdleRanges(branchRanges);
+  }
+
+  /** Returns the branch that {@code range} extends. */
+  private Optional<TenantId> prepareIdleRange(TenantId captured, Segment range) throws IOException {
+    TenantId branch = findBranch(captured.name()).orElse(null);
+    // A switchover relies on the range's end, and needs the log to pass the id's registration.
+    if (branch == null || range.to() < captured.incarnation()) {
+      return Optional.empty();
+    }
+    skipUncapturedLog(branch, captured, range.from(), 0);
+    return Optional.of(branch);
   }
 
   /** A frame that is refused here follows as a shipment. */
@@ -104,8 +115,10 @@ public record BranchLog(Catalog catalog, LogReceiver receiver) {
     Map<TenantId, LogFrame> branchFrames = new TreeMap<>();
     Map<TenantId, TenantId> capturedIds = new TreeMap<>();
     Map<TenantId, FrameReceipt> receipts = new TreeMap<>();
+    Map<TenantId, Optional<TenantId>> branches =
+        TenantLoops.readEach(frames.keySet(), this::findContinuedBranch);
     for (Map.Entry<TenantId, LogFrame> frame : frames.entrySet()) {
-      TenantId branch = findContinuedBranch(frame.getKey()).orElse(null);
+      TenantId branch = branches.getOrDefault(frame.getKey(), Optional.empty()).orElse(null);
       if (branch == null) {
         receipts.put(frame.getKey(), FrameReceipt.DETACHED);
       } else {

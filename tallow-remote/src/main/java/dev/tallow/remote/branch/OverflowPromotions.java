@@ -11,6 +11,7 @@ import dev.tallow.remote.catalog.Divergences;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.catalog.TenantRepository;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -150,12 +152,15 @@ public final class OverflowPromotions {
     if (endedNames.isEmpty()) {
       return;
     }
-    boolean hasSpace = true;
-    for (TenantId tenant : repository.refreshTenants()) {
-      hasSpace = hasSpace && tryCommitResult(tenant);
-      // A log's name includes the standby's steps that only the tenant's tails record.
-      endedNames.remove(formatName(tenant, repository.open(tenant).refresh().standby()));
-    }
+    AtomicBoolean hasSpace = new AtomicBoolean(true);
+    // A tenant that fails may own any of the logs, so its failure precedes the deletions.
+    TenantLoops.runEach(
+        repository.refreshTenants(),
+        tenant -> {
+          hasSpace.set(hasSpace.get() && tryCommitResult(tenant));
+          // A log's name includes the standby's steps that only the tenant's tails record.
+          endedNames.remove(formatName(tenant, repository.open(tenant).refresh().standby()));
+        });
     for (String name : endedNames) {
       overflow.objects().delete(DIRECTORY + "/" + name);
       storedNames.remove(name);

@@ -4,7 +4,6 @@ import dev.tallow.common.link.DrainMessages;
 import dev.tallow.common.model.Drain;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.remote.catalog.Catalog;
@@ -13,6 +12,7 @@ import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
@@ -20,12 +20,11 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /**
  * One server's side of the {@link Drain}s that its appliers have started. It passes them to agents,
@@ -62,7 +61,12 @@ public final class DrainCoordinator {
     lastPollTime = clock.millis();
     Set<TenantId> fences = new TreeSet<>();
     Set<TenantId> releasedFences = new TreeSet<>();
-    for (Map.Entry<TenantId, CatalogState> entry : readDrainStates(tenants).entrySet()) {
+    Map<TenantId, CatalogState> states = readDrainStates(tenants);
+    List<TenantId> withoutFailback =
+        TenantLoops.selectTenants(
+            states.keySet(),
+            tenant -> !hasFailbackBegun(Objects.requireNonNull(states.get(tenant))));
+    for (Map.Entry<TenantId, CatalogState> entry : states.entrySet()) {
       TenantId tenant = entry.getKey();
       StandbyState standby = entry.getValue().standby();
       Drain drain = standby.drain();
@@ -73,7 +77,7 @@ public final class DrainCoordinator {
       TenantId fence = drain.getFence(tenant);
       if (isCancelled(standby)) {
         releasedFences.add(fence);
-      } else if (drain.drainedTime() == 0 && !hasFailbackBegun(entry.getValue())) {
+      } else if (drain.drainedTime() == 0 && withoutFailback.contains(tenant)) {
         fences.add(fence);
         long drainedTime = poll.drainedTimes().getOrDefault(fence, 0L);
         if (drainedTime > 0) {
@@ -158,19 +162,13 @@ public final class DrainCoordinator {
 
   /** Returns the cached states of the tenants whose drain has started. */
   private Map<TenantId, CatalogState> readDrainStates(List<TenantId> tenants) throws IOException {
-    Map<TenantId, CatalogState> states = new TreeMap<>();
-    for (TenantId tenant : tenants) {
-      try {
-        TenantCatalog standbyCatalog = standbyCatalogs.apply(tenant);
-        Drain drain = standbyCatalog.getCommittedState().standby().drain();
-        if (drain != null && drain.hasStarted()) {
-          states.put(tenant, standbyCatalog.getState());
-        }
-      } catch (CorruptObjectException e) {
-        LoggerFactory.getLogger(DrainCoordinator.class)
-            .debug("cannot read the drain of tenant {}: {}", tenant, e.getMessage());
-      }
-    }
-    return states;
+    return TenantLoops.readEach(
+        TenantLoops.selectTenants(tenants, this::hasStartedDrain),
+        tenant -> standbyCatalogs.apply(tenant).getState());
+  }
+
+  private boolean hasStartedDrain(TenantId tenant) throws IOException {
+    Drain drain = standbyCatalogs.apply(tenant).getCommittedState().standby().drain();
+    return drain != null && drain.hasStarted();
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.remote.failover;
 
+import com.google.common.collect.Maps;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Event;
@@ -9,10 +10,13 @@ import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.TenantLoops;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -66,18 +70,26 @@ public final class LostBranches {
    */
   public void recreateBranches(Predicate<String> isOwned) throws IOException {
     Set<ListedCopy> candidates = new HashSet<>();
-    for (ListedCopy copy : listPromotedCopies()) {
-      TenantId holder = copy.holder();
-      if (isOwned.test(holder.name())
-          && SelectionSettings.isIncluded(settings.get(), holder.name())
-          && isLost(copy, repository.listTenants())) {
-        candidates.add(copy);
-        if (previousCandidates.contains(copy) && isLost(copy, repository.refreshTenants())) {
-          createBranch(copy);
-        }
-      }
-    }
+    Set<ListedCopy> previous = previousCandidates;
     previousCandidates = candidates;
+    Map<TenantId, ListedCopy> copies = Maps.uniqueIndex(listPromotedCopies(), ListedCopy::holder);
+    List<TenantId> tenants = repository.listTenants();
+    List<TenantId> lostHolders =
+        TenantLoops.selectTenants(
+            copies.keySet(),
+            holder ->
+                isOwned.test(holder.name())
+                    && SelectionSettings.isIncluded(settings.get(), holder.name())
+                    && isLost(Objects.requireNonNull(copies.get(holder)), tenants));
+    TenantLoops.runEach(
+        lostHolders,
+        holder -> {
+          ListedCopy copy = Objects.requireNonNull(copies.get(holder));
+          candidates.add(copy);
+          if (previous.contains(copy) && isLost(copy, repository.refreshTenants())) {
+            createBranch(copy);
+          }
+        });
   }
 
   /** A site without standbys works while its HBase is down. */

@@ -6,11 +6,14 @@ import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.restore.Restores;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -31,8 +34,10 @@ public record NamespaceAdopter(
   /** Does nothing unless one of {@code tenants} is promoted. */
   public void adoptNamespaces(List<TenantId> tenants) throws IOException {
     long promotionTime = Long.MAX_VALUE;
-    for (TenantId tenant : tenants) {
-      Failover failover = repository.findControls(tenant).failover();
+    for (Map.Entry<TenantId, Controls> entry :
+        TenantLoops.readEach(tenants, repository::findControls).entrySet()) {
+      TenantId tenant = entry.getKey();
+      Failover failover = entry.getValue().failover();
       if (failover != null && failover.isActive()) {
         // A branch is created just after its copy has become writable.
         promotionTime =
@@ -42,18 +47,21 @@ public record NamespaceAdopter(
     if (promotionTime == Long.MAX_VALUE) {
       return;
     }
+    long minChangeTime = promotionTime;
     List<TenantId> namespaces = cluster.listUnfencedNamespaces();
     // A restore's job precedes its namespace, so this listing must come second.
     Set<String> restored = restores.listRemoteTargets();
-    for (TenantId namespace : namespaces) {
-      String name = namespace.name();
-      if (namespace.incarnation() >= promotionTime
-          && !name.startsWith(RESERVED_PREFIX)
-          && !restored.contains(name)
-          && SelectionSettings.isIncluded(settings.get(), name)) {
-        adoptNamespace(namespace);
-      }
-    }
+    TenantLoops.runEach(
+        namespaces,
+        namespace -> {
+          String name = namespace.name();
+          if (namespace.incarnation() >= minChangeTime
+              && !name.startsWith(RESERVED_PREFIX)
+              && !restored.contains(name)
+              && SelectionSettings.isIncluded(settings.get(), name)) {
+            adoptNamespace(namespace);
+          }
+        });
   }
 
   /** {@link CopyReconciler} then gives the namespace its fence. */

@@ -1,13 +1,14 @@
 package dev.tallow.remote.standby;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.TenantLoops;
 import java.io.IOException;
+import java.util.List;
 import java.util.function.Predicate;
-import org.slf4j.LoggerFactory;
 
 /**
  * Drops the standby of an erased or dropped tenant again. A claim that was in flight during the
@@ -23,29 +24,27 @@ public final class ErasedStandbys {
    * @param isOwned selects the namespaces whose catalogs are read
    */
   public static void dropNamespaces(
-      Repository repository, StandbyCluster cluster, Predicate<String> isOwned)
-      throws IOException, InterruptedException {
-    for (TenantId tenant : repository.listErasedTenants()) {
-      if (hasUnfrozenCopy(cluster, tenant)) {
-        cluster.eraseStandby(tenant);
-      }
-    }
-    for (TenantId tenant : repository.listTenants()) {
-      try {
-        if (isOwned.test(tenant.name())
-            && hasDroppedStandby(repository.open(tenant).getCommittedState())
-            && hasUnfrozenCopy(cluster, tenant)) {
-          // A hold may be known only outside a repository that has returned to an older state.
-          repository.getHoldRecords().loadEntries();
-          if (hasDroppedStandby(repository.open(tenant).refresh())) {
+      Repository repository, StandbyCluster cluster, Predicate<String> isOwned) throws IOException {
+    List<TenantId> dropped =
+        TenantLoops.selectTenants(
+            repository.listTenants(),
+            tenant ->
+                isOwned.test(tenant.name())
+                    && hasDroppedStandby(repository.open(tenant).getCommittedState()));
+    TenantLoops.runEach(
+        Iterables.concat(repository.listErasedTenants(), dropped),
+        tenant -> {
+          if (hasUnfrozenCopy(cluster, tenant)
+              && (repository.isErased(tenant) || isStillDropped(repository, tenant))) {
             cluster.eraseStandby(tenant);
           }
-        }
-      } catch (CorruptObjectException e) {
-        LoggerFactory.getLogger(ErasedStandbys.class)
-            .debug("cannot tell whether tenant {} was dropped: {}", tenant, e.getMessage());
-      }
-    }
+        });
+  }
+
+  private static boolean isStillDropped(Repository repository, TenantId tenant) throws IOException {
+    // A hold may be known only outside a repository that has returned to an older state.
+    repository.getHoldRecords().loadEntries();
+    return hasDroppedStandby(repository.open(tenant).refresh());
   }
 
   /** The phase alone is no proof of a drop: an id also gets it when a later id holds its name. */

@@ -7,11 +7,10 @@ import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.Catalog;
-import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.TenantLoops;
 import java.io.IOException;
 import java.net.URI;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -42,17 +41,17 @@ final class RemoteSelection {
 
   /**
    * Lists the namespaces whose log the catalogs expect from the remote site. HBase no longer lists
-   * one that was dropped, and its last writes may still be unsent.
+   * one that was dropped, and its last writes may still be unsent. An unreadable catalog may expect
+   * log too.
    */
   static List<String> listExpectedNamespaces(Catalog catalog) throws IOException {
-    List<String> namespaces = new ArrayList<>();
-    for (TenantId tenant : catalog.listTenants()) {
-      Controls controls = catalog.findControls(tenant);
-      if (controls.isCapturedAtRemote()) {
-        namespaces.add(tenant.name());
-      }
-    }
-    return namespaces;
+    List<TenantId> tenants = catalog.listTenants();
+    Map<TenantId, Boolean> isExpected =
+        TenantLoops.readEach(tenants, tenant -> catalog.findControls(tenant).isCapturedAtRemote());
+    return tenants.stream()
+        .filter(tenant -> isExpected.getOrDefault(tenant, true))
+        .map(TenantId::name)
+        .toList();
   }
 
   boolean isEmpty() {

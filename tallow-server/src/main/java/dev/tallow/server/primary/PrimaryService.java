@@ -17,6 +17,7 @@ import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.failover.BranchHandover;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.PrimaryCoordinator.Outcome;
@@ -173,22 +174,24 @@ public final class PrimaryService {
     HBasePrimarySite remote = standbys.getClusters().getStandby(Site.REMOTE).getRecords();
     try {
       Set<String> namespaces = remote.listNamespaces();
-      for (TenantId tenant : context.listOwnedTenants()) {
-        if (namespaces.contains(tenant.name())
-            && repository.findControls(tenant).primary() == null
-            && remote
-                .findRecord(tenant.name())
-                .filter(record -> record.tenant().equals(tenant))
-                .isPresent()) {
-          repository
-              .open(tenant)
-              .updateControls(
-                  controls ->
-                      controls.primary() != null
-                          ? controls
-                          : controls.withPrimary(controls.getPrimary().advanceRevision()));
-        }
-      }
+      TenantLoops.runEach(
+          context.listOwnedTenants(),
+          tenant -> {
+            if (namespaces.contains(tenant.name())
+                && repository.findControls(tenant).primary() == null
+                && remote
+                    .findRecord(tenant.name())
+                    .filter(record -> record.tenant().equals(tenant))
+                    .isPresent()) {
+              repository
+                  .open(tenant)
+                  .updateControls(
+                      controls ->
+                          controls.primary() != null
+                              ? controls
+                              : controls.withPrimary(controls.getPrimary().advanceRevision()));
+            }
+          });
     } catch (IOException e) {
       LoggerFactory.getLogger(PrimaryService.class)
           .warn("cannot compare the remote site's records: {}", e.toString());

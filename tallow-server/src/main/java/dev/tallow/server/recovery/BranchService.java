@@ -8,7 +8,9 @@ import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.CopyRecords;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.failover.CopyMarker;
 import dev.tallow.remote.failover.CopyReconciler;
 import dev.tallow.remote.failover.FailoverDeadlines;
@@ -82,8 +84,11 @@ public final class BranchService {
   /** Leaves out the branches whose fence is already as it should be and that have no step. */
   private FailoverMethods.Tasks listTasks(FailoverMethods.Poll poll) throws IOException {
     Map<TenantId, Failover> tasks = new TreeMap<>();
-    for (TenantId tenant : context.listOwnedTenants()) {
-      Failover failover = context.catalog().findControls(tenant).failover();
+    for (Map.Entry<TenantId, Controls> entry :
+        TenantLoops.readEach(context.listOwnedTenants(), context.catalog()::findControls)
+            .entrySet()) {
+      TenantId tenant = entry.getKey();
+      Failover failover = entry.getValue().failover();
       if (failover == null
           || !Ownership.selectOwner(poll.agents(), tenant.name()).equals(poll.agent())) {
         continue;

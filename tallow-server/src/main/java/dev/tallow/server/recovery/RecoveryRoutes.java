@@ -7,6 +7,7 @@ import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.work.Failures;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.OverflowPromotions;
@@ -33,9 +34,11 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Failback, hold, remove, erase and drill. These routes are for operators only. */
@@ -150,21 +153,40 @@ record RecoveryRoutes(
           new Holds(repository).checkRequest(tenant, change);
           return tenant;
         });
-    List<String> changedIds = new ArrayList<>(setHolds(tenants, change));
+    List<String> failures = new ArrayList<>(setHolds(tenants, change));
     // A concurrent promotion may have copied the origin's previous hold to its branch.
     List<TenantId> newTenants = new ArrayList<>(listIds(request.findParameter("tenant")));
     newTenants.removeAll(tenants);
-    changedIds.addAll(setHolds(newTenants, change));
+    failures.addAll(setHolds(newTenants, change));
+    List<String> changedIds =
+        Stream.concat(tenants.stream(), newTenants.stream()).map(TenantId::toString).toList();
+    if (!failures.isEmpty()) {
+      throw new IOException(
+          "%d of %d tenant ids are %s; %s"
+              .formatted(
+                  changedIds.size() - failures.size(),
+                  changedIds.size(),
+                  hold == null ? "released" : "on hold",
+                  String.join("; ", failures)));
+    }
     return new RecoveryViews.Hold(hold != null, changedIds);
   }
 
+  /** Returns the causes of the failures. */
   private List<String> setHolds(List<TenantId> tenants, HoldRequest change) throws IOException {
     return mapTenants(
-        tenants,
-        tenant -> {
-          new Holds(repository).applyRequest(tenant, change, context.clock().millis());
-          return tenant.toString();
-        });
+            tenants,
+            tenant -> {
+              try {
+                new Holds(repository).applyRequest(tenant, change, context.clock().millis());
+                return Optional.<String>empty();
+              } catch (IOException e) {
+                return Optional.of(Failures.describeFailure(e));
+              }
+            })
+        .stream()
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   private RecoveryViews.HoldVersion readHoldVersion(ApiRequest request) throws IOException {
