@@ -11,6 +11,7 @@ import dev.tallow.remote.branch.CopyRecords;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.Divergences;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.RetentionRecords;
 import dev.tallow.remote.primary.TermChanges;
@@ -112,7 +113,41 @@ public record BranchHandover(Repository repository) {
                 divergence.branch(), divergence.from(), end, divergence.lastEpoch());
         repository.open(tenant).updateControls(current -> current.withDivergence(closed));
         new CopyRecords(repository).recordFinishedFailback(divergence.branch(), end);
+      } else if (divergence.to() == Long.MAX_VALUE) {
+        closeEndedDivergence(tenant, divergence);
       }
     }
+  }
+
+  /**
+   * After a return to an older repository, the source can report a branch's end before the sites'
+   * terms are recovered. The recovered term ends the phase in which {@link
+   * Branches#reconcileOrigin} would close the divergence.
+   */
+  private void closeEndedDivergence(TenantId tenant, Controls.Divergence open) throws IOException {
+    Failover ended =
+        repository.isErased(open.branch())
+            ? null
+            : repository.findControls(open.branch()).failover();
+    if (ended == null || ended.isActive()) {
+      return;
+    }
+    repository
+        .open(tenant)
+        .commit(
+            update -> {
+              Controls controls = update.getState().controls();
+              if (!Divergences.isPromotedOrigin(update.getState())
+                  && controls.divergences().contains(open)) {
+                long end = Math.max(ended.protectedFrom(), controls.getPrimary().getLogBoundary());
+                update.setControls(
+                    controls.withDivergence(
+                        new Controls.Divergence(
+                            open.branch(),
+                            open.from(),
+                            end,
+                            Math.max(open.lastEpoch(), ended.getCopy().epoch()))));
+              }
+            });
   }
 }

@@ -8,10 +8,12 @@ import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRole;
+import dev.tallow.common.primary.Term;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.CopyRecords;
 import dev.tallow.remote.failover.BranchHandover;
 import dev.tallow.remote.failover.UndoneChanges;
+import dev.tallow.remote.primary.TermChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
@@ -70,6 +72,22 @@ class BranchHandoverTest {
 
     assertThat(fixture.repository.findControls(branch).isActiveBranch()).isFalse();
     assertThat(fixture.catalog.refresh().controls().findOpenDivergence()).isEmpty();
+  }
+
+  @Test
+  void divergenceClosesIfTheSourceReportsTheBranchsEndBeforeTheTermIsRecovered()
+      throws IOException {
+    fixture.catalog.commit(
+        update -> TermChanges.forceTerm(update, 0, 1, Site.SOURCE, Term.Cause.RECOVERY));
+    new CopyRecords(fixture.repository).recordFinishedFailback(branch, unsentCut);
+    new Branches(fixture.repository).reconcileOrigin(TENANT);
+
+    handover.endBranches(TENANT);
+
+    CatalogState state = fixture.catalog.refresh();
+    assertThat(state.controls().getWritableSite()).isEqualTo(Site.SOURCE);
+    assertThatThrownBy(() -> Branches.requireUndivergedCut(TENANT, state, null, unsentCut - 1))
+        .hasMessageContaining("was promoted");
   }
 
   @Test
