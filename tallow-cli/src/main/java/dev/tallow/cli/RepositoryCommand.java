@@ -118,7 +118,10 @@ final class RepositoryCommand {
             "progress",
             () -> Duration.ofSeconds(1),
             () -> showProgress(line, copier.getProgress()));
-        result = copier.copyRepository(acceptedLosses);
+        result =
+            asOf == null
+                ? copier.copyRepository(acceptedLosses)
+                : copier.copyPastState(acceptedLosses);
       }
       print(result, () -> formatResult(result));
       result.tenants().stream()
@@ -129,7 +132,9 @@ final class RepositoryCommand {
                       "tallow: tenant %s is not copied: %s%n", tenant.id(), tenant.message()));
       result
           .corruptPaths()
-          .forEach(path -> System.err.printf("tallow: %s is corrupt in the source%n", path));
+          .forEach(
+              path ->
+                  System.err.printf("tallow: %s is corrupt or unreadable in the source%n", path));
       return result.matchesSource() ? 0 : TallowCommand.FAILURE;
     }
 

@@ -9,11 +9,13 @@ import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Trash;
+import dev.tallow.common.store.UnreadableObjectException;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -26,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
 /**
  * One data key per tenant, and one for the objects that tenants share. Each is stored in the
@@ -210,8 +213,7 @@ public final class KeyRing {
     List<ObjectStore.Entry> copies = listCopies(SHARED_SCOPE);
     for (ObjectStore.Entry copy : Lists.reverse(copies)) {
       Optional<MasterKeys> key =
-          keys.findWrappingKey(
-              store.read(DIRECTORY + "/" + SHARED_SCOPE + "/" + copy.name()), SHARED_SCOPE);
+          keys.findWrappingKey(readNeededCopy(SHARED_SCOPE, copy, copies), SHARED_SCOPE);
       if (key.isPresent()) {
         return key.get();
       }
@@ -260,6 +262,67 @@ public final class KeyRing {
     for (String name : obsoleteNames) {
       destination.store.deleteObject(directory + name);
     }
+  }
+
+  /**
+   * Reads every copy of the scope's key, and adds copies until two are intact. It deletes none,
+   * because a copy that does not unwrap may have a master key that this process lacks.
+   *
+   * @return why the key stays unreadable
+   */
+  public Optional<String> repairKey(String scope) throws IOException {
+    byte[] key = loadedKeys.get(scope);
+    List<ObjectStore.Entry> copies = listCopies(scope);
+    if (copies.isEmpty() || isProposal(copies)) {
+      // Loading completes an election, and stores a lost key again.
+      invalidateKey(scope);
+      findKey(scope);
+      return Optional.empty();
+    }
+    int intactCount = 0;
+    for (ObjectStore.Entry copy : copies) {
+      Optional<byte[]> stored = masterKeys.get().unwrap(readAvailableCopy(scope, copy), scope);
+      if (stored.isPresent()) {
+        intactCount++;
+        key = stored.get();
+      }
+    }
+    // Only the shared key shows which master key is active, so a rotation is never undone.
+    if (key == null || (intactCount == 0 && scope.equals(SHARED_SCOPE))) {
+      return Optional.of(
+          "no copy in %s/%s is readable with the master keys in repository.key-file; import the repository's keys, or put that directory back from a copy"
+              .formatted(DIRECTORY, scope));
+    }
+    int index = Integer.parseInt(copies.get(copies.size() - 1).name());
+    for (;
+        intactCount < COPY_COUNT && copies.equals(listCopies(scope)) && !isErased(scope);
+        intactCount++) {
+      LoggerFactory.getLogger(KeyRing.class)
+          .warn("adding a copy of the key of {}, which has {} intact ones", scope, intactCount);
+      store.create(formatName(scope, ++index), findActiveKey().wrap(key, scope));
+      copies = listCopies(scope);
+    }
+    return Optional.empty();
+  }
+
+  /** Returns no bytes for a copy that is gone or has no readable replica. */
+  private byte[] readAvailableCopy(String scope, ObjectStore.Entry copy) throws IOException {
+    try {
+      return store.read(DIRECTORY + "/" + scope + "/" + copy.name());
+    } catch (FileNotFoundException | UnreadableObjectException e) {
+      return new byte[0];
+    }
+  }
+
+  /** Lists the tenants that have a stored key. */
+  public List<TenantId> listTenants() throws IOException {
+    List<TenantId> tenants = new ArrayList<>();
+    for (String scope : listScopes()) {
+      if (!listCopies(scope).isEmpty()) {
+        TenantId.tryParse(scope).ifPresent(tenants::add);
+      }
+    }
+    return tenants;
   }
 
   /** Whether the repository has a key, which it has once a server has run. */
@@ -354,14 +417,25 @@ public final class KeyRing {
       throws IOException {
     for (int index = copies.size() - 1; index >= 0; index--) {
       Optional<byte[]> key =
-          masterKeys
-              .get()
-              .unwrap(store.read(DIRECTORY + "/" + scope + "/" + copies.get(index).name()), scope);
+          masterKeys.get().unwrap(readNeededCopy(scope, copies.get(index), copies), scope);
       if (key.isPresent()) {
         return key;
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns no bytes if {@code copy} has no readable replica, and an older one remains to try. */
+  private byte[] readNeededCopy(
+      String scope, ObjectStore.Entry copy, List<ObjectStore.Entry> copies) throws IOException {
+    try {
+      return store.read(DIRECTORY + "/" + scope + "/" + copy.name());
+    } catch (UnreadableObjectException e) {
+      if (copy.equals(copies.get(0))) {
+        throw e;
+      }
+      return new byte[0];
+    }
   }
 
   private List<ObjectStore.Entry> listCopies(String scope) throws IOException {

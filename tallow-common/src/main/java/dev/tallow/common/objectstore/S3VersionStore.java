@@ -44,6 +44,11 @@ public final class S3VersionStore implements ObjectStore {
           "bucket %s has never had versioning, so its state at %s is unknown"
               .formatted(current.getBucket(), time));
     }
+    if (status != BucketVersioningStatus.ENABLED) {
+      throw new RefusedException(
+          "bucket %s has suspended versioning, and keeps nothing that was deleted or overwritten since; enable it again, and choose a time before the suspension"
+              .formatted(current.getBucket()));
+    }
   }
 
   @Override

@@ -4,6 +4,7 @@ import dev.tallow.common.log.LogCopier;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.common.work.HeapBudget;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -50,7 +51,7 @@ final class ObjectCopier {
     return byteCount.sum();
   }
 
-  /** Returns the paths of those {@code items} that are missing or corrupt in the source. */
+  /** Returns the paths of those {@code items} that the source cannot supply. */
   List<String> copyObjects(Collection<Item> items) throws IOException {
     return mapAll(items, item -> tryCopy(item) ? List.<String>of() : List.of(item.path()));
   }
@@ -66,7 +67,7 @@ final class ObjectCopier {
 
   /**
    * Adds the objects and commit logs below {@code directory} that the destination lacks. Returns
-   * the paths of those that are corrupt.
+   * the paths of those that are corrupt or have no readable replica.
    */
   List<String> copyDirectory(String directory) throws IOException {
     List<ObjectStore.Entry> entries = source.list(directory);
@@ -74,7 +75,7 @@ final class ObjectCopier {
       try {
         LogCopier.copyLog(source, destination, directory);
         return List.of();
-      } catch (CorruptObjectException e) {
+      } catch (CorruptObjectException | UnreadableObjectException e) {
         return List.of(directory);
       }
     }
@@ -96,7 +97,7 @@ final class ObjectCopier {
           } catch (FileNotFoundException e) {
             // A server has deleted it since the listing.
             return List.of();
-          } catch (CorruptObjectException e) {
+          } catch (CorruptObjectException | UnreadableObjectException e) {
             return List.of(path);
           }
         });
@@ -106,7 +107,7 @@ final class ObjectCopier {
     try {
       copyObject(item);
       return true;
-    } catch (FileNotFoundException | CorruptObjectException e) {
+    } catch (FileNotFoundException | CorruptObjectException | UnreadableObjectException e) {
       return false;
     }
   }

@@ -173,6 +173,29 @@ public final class RepositoryCopier {
         List.copyOf(corruptPaths));
   }
 
+  /**
+   * As {@link #copyRepository}, from a past state that a store assembles from its old versions. A
+   * key is never trimmed, so it outlasts the versions of its tenant's catalog, and shows a tenant
+   * whose state is no longer known.
+   */
+  public Result copyPastState(Set<String> acceptedLosses) throws IOException {
+    Result result = copyRepository(acceptedLosses);
+    Set<TenantId> omitted = new TreeSet<>(source.keys().listTenants());
+    omitted.removeAll(source.openRepository().listErasedTenants());
+    result.tenants().forEach(tenant -> omitted.remove(tenant.id()));
+    List<TenantResult> results = new ArrayList<>(result.tenants());
+    for (TenantId tenant : omitted) {
+      results.add(
+          new TenantResult(
+              tenant,
+              Outcome.FAILED,
+              null,
+              null,
+              "the bucket has no version of its catalog from that time; those versions have expired or were never kept, so choose a later time"));
+    }
+    return new Result(result.copiedObjects(), result.copiedBytes(), results, result.corruptPaths());
+  }
+
   private void requireCopyOfSource() throws IOException {
     requireUnused(destination);
     if (destination.unencrypted().list(KEY_HASHES).isEmpty()

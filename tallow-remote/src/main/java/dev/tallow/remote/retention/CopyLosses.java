@@ -37,11 +37,9 @@ public final class CopyLosses {
       return Optional.empty();
     }
     RetentionPolicy policy = readPolicy(tenant, copied);
-    long sourceMillis = readPolicy(tenant, source).getRetentionMillis();
-    if (sourceMillis < policy.getRetentionMillis()) {
-      return Optional.of(
-          "the source has shortened the retention from %d s to %d s"
-              .formatted(policy.getRetentionMillis() / 1000, sourceMillis / 1000));
+    Optional<String> weakening = findWeakening(tenant, copied, source);
+    if (weakening.isPresent()) {
+      return weakening;
     }
     long horizon =
         copied.controls().hold() != null
@@ -71,6 +69,35 @@ public final class CopyLosses {
                     Instant.ofEpochMilli(lostCuts.span().lowerEndpoint()),
                     Instant.ofEpochMilli(lostCuts.span().upperEndpoint() - 1),
                     copied.controls().hold() != null ? "hold" : "retention"));
+  }
+
+  /**
+   * Describes a protection that {@code source} has given up. It counts before anything has expired,
+   * because the next run trusts the protection that this run records.
+   */
+  private static Optional<String> findWeakening(
+      TenantId tenant, CatalogState copied, CatalogState source) {
+    RetentionPolicy policy = readPolicy(tenant, copied);
+    RetentionPolicy sourcePolicy = readPolicy(tenant, source);
+    if (sourcePolicy.getRetentionMillis() < policy.getRetentionMillis()) {
+      return Optional.of(
+          "the source has shortened the retention from %d s to %d s"
+              .formatted(
+                  policy.getRetentionMillis() / 1000, sourcePolicy.getRetentionMillis() / 1000));
+    }
+    for (KeepPeriod period : KeepPeriod.values()) {
+      if (sourcePolicy.getKeptCount(period) < policy.getKeptCount(period)) {
+        return Optional.of(
+            "the source has lowered %s from %d to %d"
+                .formatted(
+                    period.getSetting().key(),
+                    policy.getKeptCount(period),
+                    sourcePolicy.getKeptCount(period)));
+      }
+    }
+    return copied.controls().hold() != null && source.controls().hold() == null
+        ? Optional.of("the source has released the hold")
+        : Optional.empty();
   }
 
   private static RetentionPolicy readPolicy(TenantId tenant, CatalogState state) {

@@ -61,6 +61,10 @@ final class RetentionPolicy {
     return Math.max(getMinimumMillis(), getValue(PolicySettings.RETENTION).toMillis());
   }
 
+  int getKeptCount(KeepPeriod period) {
+    return getValue(period.getSetting());
+  }
+
   /** Records the keys in force, and reports each unmatched or removed one once. */
   void recordKeys(CatalogUpdate update) {
     Conditions conditions = update.getState().conditions();
@@ -102,7 +106,7 @@ final class RetentionPolicy {
     for (KeepPeriod period : KeepPeriod.values()) {
       Map<LocalDate, String> firstIds = new TreeMap<>(Comparator.reverseOrder());
       fulls.forEach(full -> firstIds.putIfAbsent(period.getFirstDay(full.requireCut()), full.id()));
-      firstIds.values().stream().limit(getValue(period.getSetting())).forEach(ids::add);
+      firstIds.values().stream().limit(getKeptCount(period)).forEach(ids::add);
     }
     return ids;
   }

@@ -23,6 +23,7 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogMachine;
@@ -240,6 +241,69 @@ class RepositoryCopierTest {
     expireFirstChain();
 
     assertThat(copy().tenants().get(0).outcome()).isEqualTo(Outcome.KEPT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"hold", "policy.keep-weekly", "policy.keep-monthly", "policy.keep-yearly"})
+  void weakerProtectionNeedsAcceptanceBeforeAnythingExpires(String protection) throws IOException {
+    boolean isHold = protection.equals("hold");
+    if (isHold) {
+      fixture.repository.open(TENANT).setHold(new Controls.Hold(fixture.time.get(), "case"));
+    } else {
+      fixture.collect(Map.of("policy.retention", "7d", protection, "3"));
+    }
+    copy();
+    if (isHold) {
+      fixture.repository.open(TENANT).setHold(null);
+    } else {
+      fixture.collect(Map.of("policy.retention", "7d", protection, "2"));
+    }
+
+    RepositoryCopier.TenantResult result = copy().tenants().get(0);
+
+    assertThat(result.outcome()).isEqualTo(Outcome.KEPT);
+    assertThat(result.message()).contains(protection);
+    assertThat(copy(source, destination, Set.of(TENANT.name())).matchesSource()).isTrue();
+    assertThat(copy().matchesSource()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "/catalog"})
+  void pastStateWhoseCatalogHasExpiredNamesItsTenant(String expiredPath) throws IOException {
+    RepositoryCopier copier =
+        new RepositoryCopier(source, openFiles("early"), masterKeys, Runnable::run, fixture.clock);
+    assertThat(copier.copyPastState(Set.of()).matchesSource()).isTrue();
+    source.delete(TENANT_DIRECTORY + expiredPath);
+
+    RepositoryCopier.Result result =
+        new RepositoryCopier(source, destination, masterKeys, Runnable::run, fixture.clock)
+            .copyPastState(Set.of());
+
+    assertThat(result.matchesSource()).isFalse();
+    assertThat(result.tenants())
+        .extracting(RepositoryCopier.TenantResult::id)
+        .containsExactly(TENANT);
+  }
+
+  @Test
+  void sharedRecordWithoutAReplicaStopsNoTenant() throws IOException {
+    String path = "access/audit/entry";
+    fixture.storage.objects().create(path, new byte[1]);
+    ObjectStore failing =
+        intercept(
+            source,
+            "read",
+            name -> {
+              if (name.equals(path)) {
+                throw new UnreadableObjectException(name, new IOException("no live DataNode"));
+              }
+            });
+
+    RepositoryCopier.Result result = copy(failing, destination, Set.of());
+
+    assertThat(result.corruptPaths()).containsExactly(path);
+    assertThat(readLatestLog(destination)).isEqualTo(readLatestLog(source));
   }
 
   @Test
