@@ -7,13 +7,17 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CommitLog;
+import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.store.UnreadableObjectException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +37,8 @@ final class CatalogLog {
   private final HoldRecords holdRecords;
   private final ReferenceChecker references;
   private final InstantSource clock;
+  private final CommitLog.Factory logs;
+  private final AtomicBoolean isCheckpointRequired = new AtomicBoolean();
   private final CommitLog<CatalogState, CatalogChange> log;
 
   /** Saves polls the copy of the log, until the catalog or a tail changes. */
@@ -60,12 +66,48 @@ final class CatalogLog {
     this.holdRecords = holdRecords;
     this.references = references;
     this.clock = clock;
-    this.log =
-        storage
-            .logs()
-            .open(
-                RepositoryLayout.getTenantDirectory(tenant) + "/catalog",
-                new StoredCatalogMachine(tenant, references, clock));
+    this.logs = storage.logs();
+    this.log = openLog();
+  }
+
+  private CommitLog<CatalogState, CatalogChange> openLog() {
+    return logs.open(
+        RepositoryLayout.getTenantDirectory(tenant) + "/catalog",
+        new StoredCatalogMachine(tenant, references, clock, isCheckpointRequired));
+  }
+
+  /**
+   * Reads the stored log as a restarted server would. If it is damaged, a commit and its checkpoint
+   * replace it by this process's state, after which no reader needs an earlier object.
+   *
+   * @return the damage that remains
+   */
+  Optional<String> repairStoredLog() throws IOException {
+    Optional<String> damage = findStoredDamage();
+    if (damage.isEmpty()) {
+      return damage;
+    }
+    LoggerFactory.getLogger(CatalogLog.class)
+        .warn("writing the catalog of {} again from memory: {}", tenant, damage.get());
+    isCheckpointRequired.set(true);
+    try {
+      commitWithoutFold(
+          update -> update.add(new CatalogChange.SetControls(update.getState().controls())));
+    } finally {
+      isCheckpointRequired.set(false);
+    }
+    return findStoredDamage();
+  }
+
+  private Optional<String> findStoredDamage() throws IOException {
+    // The cached log fills a hole from memory, which a new reader could take for a rollback.
+    log.refresh();
+    try {
+      openLog().refresh();
+      return Optional.empty();
+    } catch (CorruptObjectException | UnreadableObjectException e) {
+      return Optional.of(String.valueOf(e.getMessage()));
+    }
   }
 
   /** Returns the cached state as it was committed, whose objects may be missing. */

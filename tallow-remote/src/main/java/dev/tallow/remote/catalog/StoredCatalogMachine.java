@@ -7,9 +7,18 @@ import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
-/** {@link CatalogMachine}, with what a commit log needs to recover one tenant's stored catalog. */
-record StoredCatalogMachine(TenantId tenant, ReferenceChecker references, InstantSource clock)
+/**
+ * {@link CatalogMachine}, with what a commit log needs to recover one tenant's stored catalog.
+ *
+ * @param isCheckpointRequired while set, each commit writes a checkpoint
+ */
+record StoredCatalogMachine(
+    TenantId tenant,
+    ReferenceChecker references,
+    InstantSource clock,
+    AtomicBoolean isCheckpointRequired)
     implements CommitLog.StateMachine<CatalogState, CatalogChange> {
   @Override
   public Class<CatalogState> getStateType() {
@@ -41,6 +50,11 @@ record StoredCatalogMachine(TenantId tenant, ReferenceChecker references, Instan
             tenant.name(),
             "the catalog continues from an earlier state, because a commit is missing or an older copy replaced the repository; repeat this tenant's most recent commands");
     return apply(CatalogMachine.INSTANCE.markRollback(state), new CatalogChange.AddEvent(event));
+  }
+
+  @Override
+  public long computeMaxLogBytes(CatalogState state) {
+    return isCheckpointRequired.get() ? 0 : Long.MAX_VALUE;
   }
 
   @Override

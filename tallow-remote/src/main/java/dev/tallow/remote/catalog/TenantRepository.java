@@ -1,5 +1,7 @@
 package dev.tallow.remote.catalog;
 
+import dev.tallow.common.crypto.EncryptedObjectStore;
+import dev.tallow.common.crypto.KeyRing;
 import dev.tallow.common.group.TailReader;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
@@ -16,6 +18,7 @@ import dev.tallow.common.store.UnreadableObjectException;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -112,6 +115,21 @@ public final class TenantRepository implements TenantCatalog {
   @Override
   public TailReader.UnfoldedLog readUnfoldedLog(long maxBytes) throws IOException {
     return tails.getReader().readUnfoldedLog(tenant, maxBytes);
+  }
+
+  /**
+   * Reads the tenant's stored key and catalog, which this process otherwise only caches, and writes
+   * damaged ones again. Returns one message for each that stays damaged.
+   */
+  public List<String> repairKeyAndCatalog() throws IOException {
+    List<String> problems = new ArrayList<>();
+    if (storage.objects() instanceof EncryptedObjectStore encrypted) {
+      for (String scope : List.of(KeyRing.SHARED_SCOPE, tenant.toString())) {
+        encrypted.getKeys().repairKey(scope).ifPresent(problems::add);
+      }
+    }
+    getLog().repairStoredLog().ifPresent(problems::add);
+    return problems;
   }
 
   CatalogLog getLog() {

@@ -128,9 +128,11 @@ final class ObjectRepairer {
   private boolean tryRewriteObject(String path, Collection<UsedRun> runs) throws IOException {
     byte[] object =
         new byte[runs.stream().mapToInt(run -> run.offset() + run.getSize()).max().orElseThrow()];
+    boolean isIntact = true;
     for (UsedRun run : runs) {
       Optional<byte[]> content = readIntactRun(path, run);
       if (content.isEmpty()) {
+        isIntact = false;
         content = findCopy(run);
       }
       if (content.isEmpty()) {
@@ -142,7 +144,11 @@ final class ObjectRepairer {
       }
       System.arraycopy(content.get(), 0, object, run.offset(), run.getSize());
     }
-    new ParityGroups(catalog).deleteGroupsOf(path);
+    if (isIntact) {
+      // Another repair came first. A rewrite would lack the unused runs, which parity covers too.
+      return true;
+    }
+    new ParityGroups(catalog).deleteGroupsOf(path, object);
     objects.replaceDurably(path, object);
     LOG.info("object {} is repaired", path);
     return true;

@@ -1,6 +1,8 @@
 package dev.tallow.remote.verify;
 
 import com.dynatrace.hash4j.hashing.HashStream64;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
@@ -38,9 +41,21 @@ record ParityGroups(TenantRepository catalog) {
   /** The document beside a parity object, which is written after it. */
   record Group(Member parity, List<Member> members) {}
 
+  /**
+   * One reading of the parity directory.
+   *
+   * @param unavailableNames the objects of groups whose members are unknown for now
+   */
+  record Listing(Set<String> names, List<Group> groups, Set<String> unavailableNames) {}
+
   /** Lists the complete groups. */
   List<Group> listGroups() throws IOException {
+    return readListing().groups();
+  }
+
+  Listing readListing() throws IOException {
     Set<String> names = listNames();
+    Set<String> unavailableNames = new TreeSet<>();
     List<Group> groups = new ArrayList<>();
     for (String name : names) {
       if (names.contains(name + MEMBERS_SUFFIX)) {
@@ -49,15 +64,18 @@ record ParityGroups(TenantRepository catalog) {
               catalog.getStorage().readDocument(getPath(name + MEMBERS_SUFFIX), Group.class));
         } catch (FileNotFoundException | CorruptObjectException | UnreadableObjectException e) {
           LOG.warn("parity {} is unusable: {}", getPath(name), e.toString());
+          if (e instanceof UnreadableObjectException) {
+            unavailableNames.addAll(List.of(name, name + MEMBERS_SUFFIX));
+          }
         }
       }
     }
-    return groups;
+    return new Listing(names, groups, unavailableNames);
   }
 
-  /** Deletes all parity except that of {@code retained}. */
-  void deleteOtherGroups(List<Group> retained) throws IOException {
-    Set<String> names = listNames();
+  /** Deletes those of {@code candidateNames} that belong to no group of {@code retained}. */
+  void deleteOtherGroups(Set<String> candidateNames, List<Group> retained) throws IOException {
+    Set<String> names = new TreeSet<>(candidateNames);
     for (Group group : retained) {
       names.removeAll(List.of(group.parity().name(), group.parity().name() + MEMBERS_SUFFIX));
     }
@@ -71,13 +89,40 @@ record ParityGroups(TenantRepository catalog) {
     getObjects().deleteObject(getPath(group.parity().name() + MEMBERS_SUFFIX));
   }
 
-  /** Deletes the groups that the object {@code path} leaves, because its content has changed. */
-  void deleteGroupsOf(String path) throws IOException {
+  /** Deletes the groups that have recorded another {@code content} for the object {@code path}. */
+  void deleteGroupsOf(String path, byte[] content) throws IOException {
+    long checksum = Checksums.compute(content);
     for (Group group : listGroups()) {
-      if (group.members().stream().anyMatch(member -> getPath(member.name()).equals(path))) {
+      if (group.members().stream()
+          .anyMatch(
+              member -> getPath(member.name()).equals(path) && member.checksum() != checksum)) {
         deleteGroup(group);
       }
     }
+  }
+
+  /** Checks each parity object, and returns one message for each that stays damaged. */
+  List<String> repairGroups() throws IOException {
+    List<String> problems = new ArrayList<>();
+    Listing listing = readListing();
+    for (Group group : listing.groups()) {
+      if (!tryRepairGroup(group)) {
+        problems.add(
+            "parity %s is damaged, and one of its members is unreadable"
+                .formatted(getPath(group.parity().name())));
+      }
+    }
+    // The keeper replaces a group whose list of members is gone.
+    Set<String> memberLists = Sets.filter(listing.names(), name -> name.endsWith(MEMBERS_SUFFIX));
+    deleteOtherGroups(Sets.difference(memberLists, listing.unavailableNames()), listing.groups());
+    return problems;
+  }
+
+  /** Computes a damaged parity object again, and returns whether it is intact now. */
+  boolean tryRepairGroup(Group group) throws IOException {
+    return isIntact(group.parity())
+        || tryRebuildObject(group, group.parity())
+        || !listGroups().contains(group);
   }
 
   /**
@@ -116,10 +161,18 @@ record ParityGroups(TenantRepository catalog) {
 
   /** Whether the object has the content that its group has recorded. */
   boolean isIntact(Member member) throws IOException {
+    return findMember(member.name()).filter(member::equals).isPresent();
+  }
+
+  boolean isReadable(String name) throws IOException {
+    return findMember(name).isPresent();
+  }
+
+  private Optional<Member> findMember(String name) throws IOException {
     try {
-      return readSlices(member.name(), (slice, offset) -> {}).equals(member);
+      return Optional.of(readSlices(name, (slice, offset) -> {}));
     } catch (FileNotFoundException | CorruptObjectException | UnreadableObjectException e) {
-      return false;
+      return Optional.empty();
     }
   }
 
@@ -141,8 +194,7 @@ record ParityGroups(TenantRepository catalog) {
     synchronized (BUFFER_LOCK) {
       XorBuffer buffer = new XorBuffer();
       try {
-        buffer.addObject(group.parity().name());
-        for (Member member : group.members()) {
+        for (Member member : Iterables.concat(List.of(group.parity()), group.members())) {
           if (!member.equals(lost)) {
             buffer.addObject(member.name());
           }
@@ -178,7 +230,7 @@ record ParityGroups(TenantRepository catalog) {
     return new Member(name, size, checksum.getAsLong());
   }
 
-  private Set<String> listNames() throws IOException {
+  Set<String> listNames() throws IOException {
     return getObjects().list(getPath(RepositoryLayout.PARITY)).stream()
         .map(entry -> RepositoryLayout.PARITY + "/" + entry.name())
         .collect(Collectors.toCollection(TreeSet::new));

@@ -1,6 +1,7 @@
 package dev.tallow.remote.verify;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.Settings;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -42,6 +44,7 @@ final class ParityKeeper {
 
   private final Supplier<Settings> settings;
   private final Map<TenantId, Plan> plans = new ConcurrentHashMap<>();
+  private final Map<TenantId, Coverage> coverages = new ConcurrentHashMap<>();
 
   /** A task returns the bytes that it has read. */
   @FunctionalInterface
@@ -52,6 +55,16 @@ final class ParityKeeper {
   /** The remaining work for the stored fulls, whose ids {@code damagedById} has. */
   private record Plan(Map<String, Boolean> damagedById, long thresholdBytes, Deque<Task> tasks) {}
 
+  /**
+   * What a tenant's last plan has left.
+   *
+   * @param storedNames the parity directory's objects
+   * @param omittedNames the objects that were unreadable, and have no parity
+   * @param hasUnknownFull whether the objects of an undamaged full could not be listed
+   */
+  private record Coverage(
+      Set<String> storedNames, Deque<String> omittedNames, boolean hasUnknownFull) {}
+
   ParityKeeper(Supplier<Settings> settings) {
     this.settings = settings;
   }
@@ -60,19 +73,19 @@ final class ParityKeeper {
     return full.storedBytes() >= settings.get().get(FullSettings.DELTA_THRESHOLD);
   }
 
-  /** Takes one step. It reads nothing unless work remains or the tenant's fulls have changed. */
+  /** Takes one step. Without work, it only lists the parity of a tenant that has large fulls. */
   void runOnce(TenantRepository catalog) throws IOException {
     List<Backup> fulls = StoredChunks.listFulls(catalog.getState());
     Map<String, Boolean> damagedById =
-        fulls.stream()
-            .collect(
-                Collectors.toMap(
-                    Backup::id, full -> Objects.requireNonNull(full.full()).damaged()));
+        fulls.stream().collect(Collectors.toMap(Backup::id, ParityKeeper::isDamaged));
     long thresholdBytes = settings.get().get(FullSettings.DELTA_THRESHOLD);
     Plan plan = plans.get(catalog.getTenant());
     if (plan == null
         || !plan.damagedById().equals(damagedById)
-        || plan.thresholdBytes() != thresholdBytes) {
+        || plan.thresholdBytes() != thresholdBytes
+        || (plan.tasks().isEmpty()
+            && fulls.stream().anyMatch(this::needsParity)
+            && hasCoverageChanged(catalog))) {
       plan = new Plan(damagedById, thresholdBytes, planTasks(catalog, fulls));
       plans.put(catalog.getTenant(), plan);
     }
@@ -81,6 +94,27 @@ final class ParityKeeper {
       remainingBytes -= plan.tasks().element().run();
       plan.tasks().remove();
     }
+  }
+
+  /**
+   * Whether parity was lost or deleted since the last plan, or an object that it omitted has
+   * returned. Neither shows in the catalog, where a damage and its repair cancel each other.
+   */
+  private boolean hasCoverageChanged(TenantRepository catalog) throws IOException {
+    Coverage coverage = coverages.get(catalog.getTenant());
+    ParityGroups groups = new ParityGroups(catalog);
+    if (coverage == null
+        || coverage.hasUnknownFull()
+        || !coverage.storedNames().equals(groups.listNames())) {
+      return true;
+    }
+    // One object in each step bounds the reads, and the rotation reaches all of them.
+    String omittedName = coverage.omittedNames().poll();
+    if (omittedName == null) {
+      return false;
+    }
+    coverage.omittedNames().add(omittedName);
+    return groups.isReadable(omittedName);
   }
 
   /** Makes later steps check each parity object, and replace a damaged one. */
@@ -94,13 +128,12 @@ final class ParityKeeper {
       plan.tasks()
           .add(
               () -> {
-                if (groups.isIntact(group.parity())) {
-                  return group.parity().size();
-                }
-                groups.deleteGroup(group);
-                return groups.createGroup(listNames(group));
+                groups.tryRepairGroup(group);
+                return group.parity().size();
               });
     }
+    // The next plan replaces the groups whose list of members is corrupt.
+    coverages.remove(catalog.getTenant());
   }
 
   private Deque<Task> planTasks(TenantRepository catalog, List<Backup> fulls) throws IOException {
@@ -126,7 +159,13 @@ final class ParityKeeper {
     Map<String, Long> ungroupedSizes = new TreeMap<>(sizes);
     retained.forEach(group -> listNames(group).forEach(ungroupedSizes::remove));
     Deque<Task> tasks = new ArrayDeque<>();
+    Task lastTask =
+        () -> {
+          recordCoverage(catalog, sizes.keySet(), unreadableFulls);
+          return 0;
+        };
     if (ungroupedSizes.isEmpty()) {
+      tasks.add(lastTask);
       return tasks;
     }
 
@@ -147,7 +186,31 @@ final class ParityKeeper {
           deleteUselessGroups(groups, isNeeded, replaced);
           return 0;
         });
+    tasks.add(lastTask);
     return tasks;
+  }
+
+  private void recordCoverage(
+      TenantRepository catalog, Set<String> neededNames, List<Backup> unreadableFulls)
+      throws IOException {
+    ParityGroups groups = new ParityGroups(catalog);
+    ParityGroups.Listing listing = groups.readListing();
+    Set<String> omittedNames = new TreeSet<>(neededNames);
+    listing.groups().forEach(group -> listNames(group).forEach(omittedNames::remove));
+    if (omittedNames.isEmpty() && unreadableFulls.isEmpty()) {
+      // Other groups now cover whatever these have.
+      groups.deleteOtherGroups(listing.unavailableNames(), List.of());
+    }
+    coverages.put(
+        catalog.getTenant(),
+        new Coverage(
+            listing.names(),
+            new ArrayDeque<>(omittedNames),
+            !unreadableFulls.stream().allMatch(ParityKeeper::isDamaged)));
+  }
+
+  private static boolean isDamaged(Backup full) {
+    return Objects.requireNonNull(full.full()).damaged();
   }
 
   /**
@@ -156,7 +219,8 @@ final class ParityKeeper {
    */
   private static List<Group> deleteUselessGroups(
       ParityGroups groups, Predicate<String> isNeeded, List<Group> replaced) throws IOException {
-    List<Group> candidates = new ArrayList<>(groups.listGroups());
+    ParityGroups.Listing listing = groups.readListing();
+    List<Group> candidates = new ArrayList<>(listing.groups());
     candidates.sort(Comparator.comparing(replaced::contains));
     Set<String> groupedNames = new HashSet<>();
     List<Group> retained = new ArrayList<>();
@@ -166,7 +230,8 @@ final class ParityKeeper {
         retained.add(group);
       }
     }
-    groups.deleteOtherGroups(retained);
+    groups.deleteOtherGroups(
+        Sets.difference(listing.names(), listing.unavailableNames()), retained);
     return retained;
   }
 

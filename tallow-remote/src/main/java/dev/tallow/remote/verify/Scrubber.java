@@ -45,6 +45,9 @@ public final class Scrubber {
   /** The most that the time between two failures counts, so a pause or clock step is no outage. */
   private static final long MAX_FAILURE_INTERVAL_MILLIS = UNREADABLE_TIMEOUT.toMillis() / 10;
 
+  /** A damaged catalog or key can be repaired only until its server restarts. */
+  private static final Duration CATALOG_CHECK_INTERVAL = Duration.ofHours(1);
+
   private final Repository repository;
   private final Supplier<Settings> settings;
   private final InstantSource clock;
@@ -53,6 +56,7 @@ public final class Scrubber {
   /** The start of each tenant's last complete scrub, as far as this process knows. */
   private final Map<TenantId, Long> startTimes = new ConcurrentHashMap<>();
 
+  private final Map<TenantId, Long> catalogCheckTimes = new ConcurrentHashMap<>();
   private final Map<TenantId, RepairInput> repairInputs = new ConcurrentHashMap<>();
   private final Map<TenantId, ReadFailures> readFailures = new ConcurrentHashMap<>();
 
@@ -96,6 +100,7 @@ public final class Scrubber {
   /** Takes one step, and returns the bytes that it scrubbed. It reads nothing while none is due. */
   public long runOnce(TenantId tenant) throws IOException {
     TenantRepository catalog = repository.open(tenant);
+    maybeRepairKeyAndCatalog(catalog);
     CatalogState state = catalog.getState();
     List<Backup> fulls =
         StoredChunks.listFulls(state).stream()
@@ -125,6 +130,20 @@ public final class Scrubber {
     } catch (UnreadableObjectException e) {
       countReadFailure(catalog, storedPosition, e);
       throw e;
+    }
+  }
+
+  private void maybeRepairKeyAndCatalog(TenantRepository catalog) throws IOException {
+    TenantId tenant = catalog.getTenant();
+    long now = clock.millis();
+    long lastTime = catalogCheckTimes.computeIfAbsent(tenant, absent -> now);
+    if (ChainScheduler.isSlotDue(
+        "catalog-check/" + tenant.name(), CATALOG_CHECK_INTERVAL, lastTime, now)) {
+      List<String> problems = catalog.repairKeyAndCatalog();
+      if (!problems.isEmpty()) {
+        throw new IOException(String.join("; ", problems));
+      }
+      catalogCheckTimes.put(tenant, now);
     }
   }
 

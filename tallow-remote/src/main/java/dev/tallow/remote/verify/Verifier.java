@@ -18,6 +18,7 @@ import dev.tallow.remote.catalog.Window;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -27,7 +28,8 @@ import java.util.stream.Stream;
 /**
  * Checks the objects that a tenant's catalog refers to. Damage is recorded in the catalog, which
  * narrows the restorable windows and starts a repairing full if the newest chain is affected.
- * Damage whose objects are intact again is reverted.
+ * Damage whose objects are intact again is reverted. Damaged keys, catalog objects and parity are
+ * written again.
  */
 public final class Verifier {
   public static final String PIN_PREFIX = "verify-";
@@ -77,6 +79,7 @@ public final class Verifier {
 
   public Report verify(TenantId tenant, Depth depth) throws IOException {
     TenantRepository catalog = repository.open(tenant);
+    List<String> problems = new ArrayList<>(catalog.repairKeyAndCatalog());
     PinLease pin = new PinLease(catalog, PIN_PREFIX + UUID.randomUUID(), PIN_LEASE, clock);
     VerificationPass pass = new VerificationPass(catalog, depth, catalog::reportDamage, pin);
     VerificationPass quarantinePass = new VerificationPass(catalog, depth, null, pin);
@@ -98,6 +101,7 @@ public final class Verifier {
       for (BackupPage page : pinned.backupPages()) {
         pass.checkPage(page.copies());
       }
+      problems.addAll(new ParityGroups(catalog).repairGroups());
     }
     CatalogState state = catalog.refresh();
     if (pass.getProblems().isEmpty()
@@ -110,7 +114,7 @@ public final class Verifier {
         tenant,
         pass.getObjectCount() + quarantinePass.getObjectCount(),
         pass.getByteCount() + quarantinePass.getByteCount(),
-        pass.getProblems(),
+        concatenateLists(problems, pass.getProblems()),
         quarantinePass.getProblems(),
         Chains.listWindows(state));
   }

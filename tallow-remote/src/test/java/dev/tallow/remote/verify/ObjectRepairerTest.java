@@ -2,6 +2,7 @@ package dev.tallow.remote.verify;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Bytes;
 import dev.tallow.common.full.Rows;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
@@ -14,6 +15,7 @@ import dev.tallow.common.store.RunFormat;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.RepositoryFixture;
 import dev.tallow.remote.catalog.Sharing;
+import dev.tallow.remote.catalog.TenantRepository;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -71,6 +73,22 @@ class ObjectRepairerTest {
     verifyTwice();
 
     assertThat(fixture.getBackup(damaged).state()).isEqualTo(Backup.State.FAILED);
+  }
+
+  @Test
+  void repairThatAnotherHasOvertakenKeepsTheObjectAndItsParity() throws IOException {
+    RunFormat.Encoded run = Rows.encode(format, TABLE, cells);
+    String path = getPath(completeFull(run, Sharing.NONE), run.object().name());
+    byte[] contentWithUnusedRun = Bytes.concat(run.content(), new byte[] {1, 2, 3});
+    fixture.storage.objects().replace(path, contentWithUnusedRun);
+    TenantRepository catalog = fixture.repository.open(TENANT);
+    ParityGroups groups = new ParityGroups(catalog);
+    groups.createGroup(List.of(path.substring(catalog.getDirectory().length() + 1)));
+
+    ObjectRepairer.repairObjects(catalog, Set.of(path));
+
+    assertThat(groups.listGroups()).hasSize(1);
+    assertThat(fixture.storage.objects().read(path)).isEqualTo(contentWithUnusedRun);
   }
 
   @Test

@@ -88,6 +88,46 @@ class ParityTest extends DeltaTestBase {
     assertAllRestore(retained);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void parityThatIsLostWithoutAChangeOfTheCatalogIsReplaced(boolean isDeleted) throws Exception {
+    Backup newest = runFulls();
+    for (Path file : listFiles(catalog.getDirectory() + "/parity")) {
+      if (isDeleted) {
+        Files.delete(file);
+      } else if (!file.toString().endsWith(".members")) {
+        Files.write(file, new byte[10], StandardOpenOption.WRITE);
+      }
+    }
+    assertThat(verifyTenant().problems()).isEmpty();
+    runScrubber();
+
+    Files.delete(getFirstObject(newest));
+    verifyTenant();
+    runScrubber();
+
+    assertAllRestore(retained);
+  }
+
+  @Test
+  void objectThatWasAbsentWhenItsGroupWasBuiltGetsParityAfterItsReturn() throws Exception {
+    startWithRows(1, 1_000, "16KB", "64KB");
+    Backup full = simulation.runFull(catalog);
+    Path object = listPacks(full).get(0);
+    byte[] content = Files.readAllBytes(object);
+    Files.delete(object);
+    runScrubber();
+    Files.write(object, content);
+    verifyTenant();
+    runScrubber();
+
+    Files.delete(object);
+    verifyTenant();
+    runScrubber();
+
+    assertThat(object).hasBinaryContent(content);
+  }
+
   @Test
   void parityCostsASixteenthAndOneObject() throws Exception {
     startWithRows(1, 8_000, "16KB", "32KB");
