@@ -24,6 +24,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
@@ -36,6 +38,7 @@ import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.exceptions.DeserializationException;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.security.AccessControlException;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes a restore's tables as files into the directory that its request names. They hold the puts
@@ -43,13 +46,19 @@ import org.apache.hadoop.security.AccessControlException;
  *
  * <p>A key range is written under {@code _temporary}, and its files are then renamed to names that
  * its content determines, so a repeated range adds nothing. {@code manifest.json} is written last.
+ *
+ * <p>Hadoop's jobs use {@code _temporary} too, so each name in it starts with the export's job id,
+ * and an export deletes no other.
  */
 public final class ExportTarget implements RestoreTarget {
   private static final String TEMPORARY = "_temporary";
-  private static final String OWNER = TEMPORARY + "/job";
+  private static final String CLAIM = "claim";
+  private static final String OWNER = "owner";
+  private static final Pattern STAGED_NAME = Pattern.compile("tallow-r[0-9a-f]+\\..+");
   private static final String TABLES = "tables";
   private static final String MANIFEST = "manifest.json";
   private static final FsPermission PERMISSION = FsPermission.valueOf("drwxr-x---");
+  private static final FsPermission FILE_PERMISSION = FsPermission.valueOf("-rw-r-----");
   private static final JsonMapper JSON = new JsonMapper();
 
   private final Configuration configuration;
@@ -76,15 +85,28 @@ public final class ExportTarget implements RestoreTarget {
 
   @Override
   public boolean checkTarget(String uri, List<String> tables, int regionCount) throws IOException {
+    requireOnlyStagedFiles(uri, STAGED_NAME.asMatchPredicate());
+    return false;
+  }
+
+  private void requireOnlyStagedFiles(String uri, Predicate<String> isStagedName)
+      throws IOException {
     Path root = parseRoot(uri);
-    FileSystem fileSystem = root.getFileSystem(configuration);
-    if (fileSystem.exists(root)
-        && Stream.of(fileSystem.listStatus(root))
-            .anyMatch(child -> !child.getPath().getName().equals(TEMPORARY))) {
+    if (!listNames(root).stream().allMatch(TEMPORARY::equals)
+        || !listNames(new Path(root, TEMPORARY)).stream().allMatch(isStagedName)) {
       throw new RefusedException(
           uri + " is not empty, and an export never overwrites; choose another directory");
     }
-    return false;
+  }
+
+  private List<String> listNames(Path directory) throws IOException {
+    try {
+      return Stream.of(directory.getFileSystem(configuration).listStatus(directory))
+          .map(child -> child.getPath().getName())
+          .toList();
+    } catch (FileNotFoundException e) {
+      return List.of();
+    }
   }
 
   private static Path parseRoot(String uri) {
@@ -106,14 +128,17 @@ public final class ExportTarget implements RestoreTarget {
     FileSystem fileSystem = getFileSystem(spec);
     try {
       fileSystem.mkdirs(resolvePath(spec, TEMPORARY), PERMISSION);
+      fileSystem.mkdirs(resolvePath(spec, getStagedName(spec, CLAIM)), PERMISSION);
     } catch (AccessControlException e) {
       throw new RefusedException(
           "the servers' user may not write to " + spec.request().toNamespace());
     }
-    if (!fileSystem.exists(resolvePath(spec, OWNER))) {
-      writeFile(spec, OWNER, Bytes.toBytes(spec.id()));
+    if (!isOwner(spec)) {
+      // Each export creates its claim before it lists, so of two at most one sees no other.
+      requireOnlyStagedFiles(
+          spec.request().toNamespace(), name -> name.startsWith(getStagedPrefix(spec)));
+      writeFile(spec, getStagedName(spec, OWNER), Cell.EMPTY);
     }
-    requireOwnership(spec);
     for (int index = 0; index < tables.size(); index++) {
       TableSchema schema = tables.get(index).getSchema();
       TableDescriptor descriptor =
@@ -122,14 +147,14 @@ public final class ExportTarget implements RestoreTarget {
                   schema, TableName.valueOf(spec.tenant().name(), schema.name())));
       Definition definition =
           new Definition(TableDescriptorBuilder.toByteArray(descriptor), splitKeys.get(index));
-      writeFile(spec, TEMPORARY + "/table-" + index, JSON.writeValueAsBytes(definition));
+      writeFile(spec, getStagedName(spec, "table-" + index), JSON.writeValueAsBytes(definition));
     }
   }
 
   @Override
   public Totals load(RestoreSpec spec, int tableIndex, CellCursor cells) throws IOException {
     FileSystem fileSystem = getFileSystem(spec);
-    Path directory = resolvePath(spec, TEMPORARY + "/" + UUID.randomUUID());
+    Path directory = createStagedPath(spec);
     try (cells) {
       requireOwnership(spec);
       Definition definition = readDefinition(spec, tableIndex);
@@ -201,8 +226,35 @@ public final class ExportTarget implements RestoreTarget {
       if (!fileSystem.exists(resolvePath(spec, MANIFEST))) {
         fileSystem.delete(resolvePath(spec, TABLES), true);
       }
-      fileSystem.delete(resolvePath(spec, TEMPORARY), true);
+      fileSystem.delete(resolvePath(spec, getStagedName(spec, OWNER)), false);
     }
+    Path temporary = resolvePath(spec, TEMPORARY);
+    try {
+      List<String> ownNames =
+          listNames(temporary).stream()
+              .filter(name -> name.startsWith(getStagedPrefix(spec)))
+              .toList();
+      for (String name : ownNames) {
+        fileSystem.delete(new Path(temporary, name), true);
+      }
+      if (listNames(temporary).isEmpty()) {
+        fileSystem.delete(temporary, false);
+      }
+    } catch (AccessControlException e) {
+      LoggerFactory.getLogger(ExportTarget.class).debug("{} belongs to another user", temporary, e);
+    }
+  }
+
+  private static String getStagedPrefix(RestoreSpec spec) {
+    return "tallow-" + spec.id() + ".";
+  }
+
+  private static String getStagedName(RestoreSpec spec, String name) {
+    return TEMPORARY + "/" + getStagedPrefix(spec) + name;
+  }
+
+  private static Path createStagedPath(RestoreSpec spec) {
+    return resolvePath(spec, getStagedName(spec, UUID.randomUUID().toString()));
   }
 
   private void requireOwnership(RestoreSpec spec) throws IOException {
@@ -215,14 +267,15 @@ public final class ExportTarget implements RestoreTarget {
 
   private boolean isOwner(RestoreSpec spec) throws IOException {
     try {
-      return Bytes.toString(readFile(spec, OWNER)).equals(spec.id());
-    } catch (FileNotFoundException | AccessControlException e) {
+      return getFileSystem(spec).exists(resolvePath(spec, getStagedName(spec, OWNER)));
+    } catch (AccessControlException e) {
       return false;
     }
   }
 
   private Definition readDefinition(RestoreSpec spec, int tableIndex) throws IOException {
-    return JSON.readValue(readFile(spec, TEMPORARY + "/table-" + tableIndex), Definition.class);
+    return JSON.readValue(
+        readFile(spec, getStagedName(spec, "table-" + tableIndex)), Definition.class);
   }
 
   private static TableDescriptor parseDescriptor(Definition definition) throws IOException {
@@ -242,10 +295,11 @@ public final class ExportTarget implements RestoreTarget {
   /** The file appears whole, unless it exists. */
   private void writeFile(RestoreSpec spec, String name, byte[] content) throws IOException {
     FileSystem fileSystem = getFileSystem(spec);
-    Path staged = resolvePath(spec, TEMPORARY + "/" + UUID.randomUUID());
+    Path staged = createStagedPath(spec);
     try (OutputStream output = new SyncingFileSystem(fileSystem).create(staged)) {
       output.write(content);
     }
+    fileSystem.setPermission(staged, FILE_PERMISSION);
     moveFile(fileSystem, staged, resolvePath(spec, name));
   }
 
