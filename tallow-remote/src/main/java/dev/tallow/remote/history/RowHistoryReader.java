@@ -1,7 +1,6 @@
 package dev.tallow.remote.history;
 
 import com.google.common.collect.Iterables;
-import com.google.common.collect.MinMaxPriorityQueue;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -49,6 +48,9 @@ public record RowHistoryReader(
   /** The most cells of one result. */
   public static final int MAX_CELL_COUNT = 5_000;
 
+  /** Keys and tags are not cut, so their size limits a result too. */
+  private static final long MAX_RESULT_BYTES = 6 << 20;
+
   /** A longer value is cut to one byte more than this. */
   public static final int MAX_VALUE_BYTES = 1_024;
 
@@ -60,7 +62,7 @@ public record RowHistoryReader(
 
   /**
    * Returns what a scan of all versions showed at {@code cut}, up to one cell more than {@link
-   * #MAX_CELL_COUNT}; empty if the table is not restorable there.
+   * #countFittingCells} accepts; empty if the table is not restorable there.
    */
   public Optional<List<Cell>> readCells(long cut) throws IOException {
     if (!isRestorable(Chains.listChains(state), cut)) {
@@ -73,10 +75,13 @@ public record RowHistoryReader(
       if (found != null) {
         try (CellCursor cells =
             CellCursors.filter(found.read(getRange(), getRange(), cut), new VisiblePuts())) {
+          long byteCount = 0;
           for (Cell cell = cells.next();
-              cell != null && result.size() <= MAX_CELL_COUNT;
+              cell != null && fitsInResult(result.size(), byteCount);
               cell = cells.next()) {
-            result.add(shortenValue(cell));
+            Cell shortened = shortenValue(cell);
+            result.add(shortened);
+            byteCount += shortened.rawSize();
           }
         }
       }
@@ -84,12 +89,27 @@ public record RowHistoryReader(
     return Optional.of(result);
   }
 
+  /** Returns how many of the first {@code cells} one result holds. */
+  public static int countFittingCells(List<Cell> cells) {
+    long byteCount = 0;
+    for (int index = 0; index < cells.size(); index++) {
+      byteCount += cells.get(index).rawSize();
+      if (!fitsInResult(index + 1, byteCount)) {
+        return index;
+      }
+    }
+    return cells.size();
+  }
+
+  static boolean fitsInResult(int cellCount, long byteCount) {
+    return cellCount <= 1 || (cellCount <= MAX_CELL_COUNT && byteCount <= MAX_RESULT_BYTES);
+  }
+
   /** Reads the first slice of {@code (from, to]}. */
   public RowChanges readChanges(long from, long to) throws IOException {
     List<Long> remaining = divideRange(from, to);
     long end = remaining.get(0);
-    MinMaxPriorityQueue<Cell> oldest =
-        MinMaxPriorityQueue.orderedBy(CHANGE_ORDER).maximumSize(MAX_CELL_COUNT + 1).create();
+    OldestCells oldest = new OldestCells(CHANGE_ORDER);
     try (LogRange log = new LogRange(storage, catalog, state, from, end, executor)) {
       log.visitCells(
           table,
@@ -97,17 +117,15 @@ public record RowHistoryReader(
           executor,
           cell -> {
             if (!cell.type().isDiscard()) {
-              synchronized (oldest) {
-                oldest.add(shortenValue(cell));
-              }
+              oldest.add(shortenValue(cell));
             }
           });
     }
-    List<Cell> cells = new ArrayList<>(oldest);
-    cells.sort(CHANGE_ORDER);
+    List<Cell> cells = new ArrayList<>(oldest.listCells());
+    Cell firstOmitted = oldest.findFirstOmitted().orElse(null);
     Type mutationType = Type.MUTATION;
-    if (cells.size() > MAX_CELL_COUNT) {
-      long lastTime = cells.get(MAX_CELL_COUNT).commitTime();
+    if (firstOmitted != null) {
+      long lastTime = firstOmitted.commitTime();
       boolean hasEarlierCells = cells.get(0).commitTime() < lastTime;
       end = hasEarlierCells ? lastTime - 1 : lastTime;
       mutationType = hasEarlierCells ? Type.MUTATION : Type.PARTIAL_MUTATION;

@@ -20,6 +20,7 @@ import dev.tallow.remote.history.RowChanges.Type;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,25 @@ class RowHistoryReaderTest {
             tuple(Type.MUTATION, 1));
   }
 
+  @Test
+  void longQualifiersShortenTheSlicesAndTheRow() throws IOException {
+    long from = fixture.time.get();
+    for (int index = 0; index < 4; index++) {
+      appendCells(index + 1, CellType.PUT, 50, 80_000);
+    }
+
+    List<Integer> sliceCellCounts = new ArrayList<>();
+    RowChanges slice;
+    do {
+      slice = openReader().readChanges(from, fixture.time.get());
+      sliceCellCounts.add(slice.changes().stream().mapToInt(change -> change.cells().size()).sum());
+      from = slice.to();
+    } while (!slice.remaining().isEmpty());
+
+    assertThat(sliceCellCounts).containsExactly(50, 50, 50, 50);
+    assertThat(openReader().readCells(from).orElseThrow()).hasSizeBetween(51, 80);
+  }
+
   private RowHistoryReader openReader() throws IOException {
     return new RowHistoryReader(
         fixture.storage, fixture.catalog, fixture.catalog.refresh(), TABLE, ROW, Runnable::run);
@@ -119,6 +139,11 @@ class RowHistoryReaderTest {
    * successor.
    */
   private long appendCells(long timestamp, CellType type, int count) throws IOException {
+    return appendCells(timestamp, type, count, Integer.BYTES);
+  }
+
+  private long appendCells(long timestamp, CellType type, int count, int qualifierBytes)
+      throws IOException {
     long to = fixture.time.addAndGet(1_000);
     RunFormat.Writer writer = fixture.storage.getRunFormat(TENANT).newWriter(RunFormat.Effort.FAST);
     for (byte[] row : List.of(ROW, new byte[] {'r', 0})) {
@@ -128,7 +153,7 @@ class RowHistoryReaderTest {
             new Cell(
                 row,
                 FAMILY,
-                Ints.toByteArray(column),
+                Arrays.copyOf(Ints.toByteArray(column), qualifierBytes),
                 timestamp,
                 type,
                 Cell.EMPTY,

@@ -82,7 +82,7 @@ public record HistoryView(
     Function<List<Cell>, List<CellView>> convert =
         list ->
             list.stream()
-                .limit(RowHistoryReader.MAX_CELL_COUNT)
+                .limit(RowHistoryReader.countFittingCells(list))
                 .map(cell -> CellView.of(cell, showsTagged))
                 .toList();
     return new HistoryView(
@@ -90,7 +90,7 @@ public record HistoryView(
         Instant.ofEpochMilli(slice.from()),
         Instant.ofEpochMilli(slice.to()),
         cells == null ? null : convert.apply(cells),
-        cells != null && cells.size() > RowHistoryReader.MAX_CELL_COUNT,
+        cells != null && cells.size() > RowHistoryReader.countFittingCells(cells),
         slice.changes().stream()
             .map(
                 change ->
