@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.snapshot.SnapshotDescriptionUtils;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 
@@ -25,6 +26,18 @@ public record SnapshotDirectory(HBaseSite site) {
     } catch (FileNotFoundException e) {
       return Set.of();
     }
+  }
+
+  /** Returns the namespace of the table that the snapshot {@code name} was taken of. */
+  public String readNamespace(String name) throws IOException {
+    Path directory =
+        SnapshotDescriptionUtils.getCompletedSnapshotDir(
+            name, CommonFSUtils.getRootDir(site.getConfiguration()));
+    return TableName.valueOf(
+            SnapshotDescriptionUtils.readSnapshotInfo(
+                    directory.getFileSystem(site.getConfiguration()), directory)
+                .getTable())
+        .getNamespaceAsString();
   }
 
   public boolean hasSnapshot(String name) throws IOException {

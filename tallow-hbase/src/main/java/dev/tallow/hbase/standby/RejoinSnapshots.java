@@ -5,6 +5,7 @@ import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.NamespaceTables;
+import dev.tallow.hbase.SnapshotDirectory;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -22,8 +23,24 @@ public record RejoinSnapshots(HBaseSite site, TenantId tenant, PrimaryRecord rec
 
   /** Returns the start of every name. Fencing the site again changes it. */
   public String getPrefix() {
-    return "before_rejoin_%d_%d_%d_"
-        .formatted(tenant.incarnation(), record.getTerm().number(), record.revision());
+    return formatTenantPrefix(tenant) + record.getTerm().number() + "_" + record.revision() + "_";
+  }
+
+  private static String formatTenantPrefix(TenantId tenant) {
+    return "before_rejoin_" + tenant.incarnation() + "_";
+  }
+
+  /** Deletes the snapshots of all of the tenant's rejoins. */
+  static void deleteSnapshots(HBaseSite site, TenantId tenant) throws IOException {
+    SnapshotDirectory directory = new SnapshotDirectory(site);
+    try (Admin admin = site.openAdminForDdl()) {
+      for (String name : directory.listNames(formatTenantPrefix(tenant))) {
+        // Tenants that were registered together have the same incarnation.
+        if (directory.readNamespace(name).equals(tenant.name())) {
+          admin.deleteSnapshot(name);
+        }
+      }
+    }
   }
 
   /** Takes one of the missing snapshots, and returns false if none was missing. */

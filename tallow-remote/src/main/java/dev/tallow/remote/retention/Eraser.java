@@ -136,7 +136,11 @@ public final class Eraser {
     storage.objects().create(RepositoryLayout.getTombstone(tenant), Cell.EMPTY);
     storage.notifications().publish(RepositoryLayout.TENANTS);
     repository.refreshTenants();
-    deleteObjects(tenant);
+    if (!deleteObjects(tenant)) {
+      throw new IOException(
+          "the repository has changed while tenant %s was erased, and may still have its backups; run 'tallow status %s', and repeat the command if that lists it"
+              .formatted(tenant, tenant.name()));
+    }
     repository.rewriteFacts();
   }
 
@@ -149,11 +153,12 @@ public final class Eraser {
     }
   }
 
-  private void deleteObjects(TenantId tenant) throws IOException {
+  /** Returns false if the key or an object may remain. */
+  private boolean deleteObjects(TenantId tenant) throws IOException {
     try (Trash trash = Trash.open(storage.objects())) {
-      if (hasTombstone(tenant) && keys.eraseKey(tenant, trash)) {
-        trash.delete(RepositoryLayout.getTenantDirectory(tenant));
-      }
+      return hasTombstone(tenant)
+          && keys.eraseKey(tenant, trash)
+          && trash.delete(RepositoryLayout.getTenantDirectory(tenant));
     }
   }
 

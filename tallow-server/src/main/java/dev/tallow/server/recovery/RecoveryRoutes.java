@@ -47,6 +47,7 @@ record RecoveryRoutes(
     Repository repository,
     OverflowPromotions promotions,
     Eraser eraser,
+    CopyEraser copyEraser,
     ExecutorService holdExecutor,
     PauseDetector pauses) {
   private static final int MAX_REASON_LENGTH = 500;
@@ -231,6 +232,7 @@ record RecoveryRoutes(
       backupCount +=
           Eraser.checkAndCountBackups(
               repository, tenant, context.settings().get(), context.clock().millis());
+      copyEraser.checkErasable(tenant);
     }
     if (!request.isSet("dry_run")) {
       for (String namespace : copies) {

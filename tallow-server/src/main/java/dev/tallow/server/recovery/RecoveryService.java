@@ -2,6 +2,7 @@ package dev.tallow.server.recovery;
 
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.crypto.KeyRing;
+import dev.tallow.common.primary.Site;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
@@ -18,6 +19,7 @@ import dev.tallow.remote.retention.Eraser;
 import dev.tallow.remote.standby.ErasedStandbys;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.server.ServerContext;
+import dev.tallow.server.standby.SiteClusters;
 import java.time.Duration;
 import java.util.List;
 
@@ -37,8 +39,9 @@ public final class RecoveryService {
       Repository repository,
       OverflowPromotions promotions,
       KeyRing keys,
-      HBaseStandby standby,
+      SiteClusters clusters,
       Restores restores) {
+    HBaseStandby standby = clusters.getStandby(Site.REMOTE);
     DrillRunner drills =
         new DrillRunner(
             restores,
@@ -47,8 +50,8 @@ public final class RecoveryService {
             new TableLoader(context.site())::dropNamespace,
             context.settings(),
             context.clock());
-    Eraser eraser =
-        new Eraser(repository, context.storage(), standby::eraseStandby, keys::eraseKey);
+    CopyEraser copyEraser = new CopyEraser(context, clusters);
+    Eraser eraser = new Eraser(repository, context.storage(), copyEraser, keys::eraseKey);
     TaskRunner tasks = context.tasks();
     tasks.repeatForEach(
         "drill",
@@ -90,6 +93,7 @@ public final class RecoveryService {
             repository,
             promotions,
             eraser,
+            copyEraser,
             tasks.newExecutor("hold", HOLD_THREAD_COUNT),
             pauses)
         .listRoutes();

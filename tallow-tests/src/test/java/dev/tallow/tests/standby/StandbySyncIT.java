@@ -244,6 +244,12 @@ class StandbySyncIT {
   }
 
   @Test
+  @Order(3)
+  void erasureDeletesAFencedCopyAndTheSnapshotsOfARejoin() throws Exception {
+    new FencedErasureCase(FIXTURE).checkErasure();
+  }
+
+  @Test
   @Order(4)
   void processesOfAnotherClusterAreRefusedUntilAnOperatorBindsIt() throws Exception {
     new OtherClusterCase(FIXTURE).checkRefusals();
