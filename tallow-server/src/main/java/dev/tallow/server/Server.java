@@ -137,12 +137,7 @@ public final class Server {
     List<Route> recoveryRoutes =
         new ArrayList<>(
             RecoveryService.start(
-                context,
-                repository,
-                promotions,
-                store.keys(),
-                standbys.getClusters(),
-                restores.getRestores()));
+                context, repository, promotions, store.keys(), standbys, restores.getRestores()));
     recoveryRoutes.addAll(
         daemon.register(new RevertService(context, returnBudget, seals)).listRoutes());
     recoveryRoutes.addAll(

@@ -20,6 +20,7 @@ import dev.tallow.remote.standby.ErasedStandbys;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.server.ServerContext;
 import dev.tallow.server.standby.SiteClusters;
+import dev.tallow.server.standby.StandbyService;
 import java.time.Duration;
 import java.util.List;
 
@@ -39,8 +40,9 @@ public final class RecoveryService {
       Repository repository,
       OverflowPromotions promotions,
       KeyRing keys,
-      SiteClusters clusters,
+      StandbyService standbys,
       Restores restores) {
+    SiteClusters clusters = standbys.getClusters();
     HBaseStandby standby = clusters.getStandby(Site.REMOTE);
     DrillRunner drills =
         new DrillRunner(
