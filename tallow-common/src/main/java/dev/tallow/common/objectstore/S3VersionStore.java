@@ -1,5 +1,9 @@
 package dev.tallow.common.objectstore;
 
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.util.concurrent.UncheckedExecutionException;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.ObjectStore;
 import java.io.FileNotFoundException;
@@ -7,11 +11,9 @@ import java.io.IOException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
 import java.util.stream.Stream;
 import software.amazon.awssdk.services.s3.model.BucketVersioningStatus;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -22,10 +24,16 @@ import software.amazon.awssdk.services.s3.model.ObjectVersion;
  * this is the state at the start of that time's second.
  */
 public final class S3VersionStore implements ObjectStore {
+  private static final int MAX_CACHED_ENTRY_COUNT = 50_000;
+
   private final S3ObjectStore current;
   private final Instant time;
 
-  private record Listing(Map<String, ObjectVersion> versionsByKey, Set<String> keyPrefixes) {}
+  private final Cache<String, VersionListing> listings =
+      CacheBuilder.newBuilder()
+          .maximumWeight(MAX_CACHED_ENTRY_COUNT)
+          .<String, VersionListing>weigher((keyPrefix, listing) -> 1 + listing.countEntries())
+          .build();
 
   /** Throws {@link RefusedException} unless the bucket of {@code current} keeps its versions. */
   public S3VersionStore(S3ObjectStore current, Instant time) throws IOException {
@@ -63,7 +71,7 @@ public final class S3VersionStore implements ObjectStore {
 
   private String findVersionId(String name) throws IOException {
     String key = current.toKey(name);
-    ObjectVersion version = current.send(name, () -> listVersions(key)).versionsByKey().get(key);
+    ObjectVersion version = readListing(name, key).getVersionsByKey().get(key);
     if (version == null) {
       throw new FileNotFoundException("object %s did not exist at %s".formatted(name, time));
     }
@@ -74,14 +82,14 @@ public final class S3VersionStore implements ObjectStore {
   @Override
   public List<Entry> list(String directory) throws IOException {
     String keyPrefix = current.toKeyPrefix(directory);
-    Listing listing = current.send(directory, () -> listVersions(keyPrefix));
+    VersionListing listing = readListing(directory, keyPrefix);
     return Stream.concat(
-            listing.keyPrefixes().stream()
+            listing.getKeyPrefixes().stream()
                 .map(
                     child ->
                         new Entry(
                             child.substring(keyPrefix.length(), child.length() - 1), true, 0, 0)),
-            listing.versionsByKey().values().stream()
+            listing.getVersionsByKey().values().stream()
                 .map(
                     version ->
                         new Entry(
@@ -95,34 +103,29 @@ public final class S3VersionStore implements ObjectStore {
         .toList();
   }
 
-  /** S3 lists a key's versions newest first, and apart from its delete markers. */
-  private Listing listVersions(String keyPrefix) {
-    Map<String, ObjectVersion> versions = new HashMap<>();
-    Map<String, Instant> deletionTimes = new HashMap<>();
-    Set<String> keyPrefixes = new HashSet<>();
+  /** The past does not change, and every tenant's snapshot lists the same group logs. */
+  private VersionListing readListing(String name, String keyPrefix) throws IOException {
+    try {
+      return listings.get(keyPrefix, () -> current.send(name, () -> listVersions(keyPrefix)));
+    } catch (ExecutionException | UncheckedExecutionException e) {
+      Throwable cause = Objects.requireNonNull(e.getCause());
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    }
+  }
+
+  private VersionListing listVersions(String keyPrefix) {
+    VersionListing listing = new VersionListing(time);
     for (ListObjectVersionsResponse page :
         current
             .getClient()
             .listObjectVersionsPaginator(
                 request -> request.bucket(current.getBucket()).prefix(keyPrefix).delimiter("/"))) {
       S3ObjectStore.requireListing(page.isTruncated());
-      page.commonPrefixes().forEach(child -> keyPrefixes.add(child.prefix()));
-      page.versions().stream()
-          .filter(version -> version.lastModified().isBefore(time))
-          .forEach(version -> versions.putIfAbsent(version.key(), version));
-      page.deleteMarkers().stream()
-          .filter(marker -> marker.lastModified().isBefore(time))
-          .forEach(marker -> deletionTimes.putIfAbsent(marker.key(), marker.lastModified()));
+      listing.addPage(page);
     }
-    // Names are not reused, so a delete marker follows a version of the same second.
-    versions
-        .values()
-        .removeIf(
-            version ->
-                !deletionTimes
-                    .getOrDefault(version.key(), Instant.MIN)
-                    .isBefore(version.lastModified()));
-    return new Listing(versions, keyPrefixes);
+    return listing;
   }
 
   @Override
