@@ -19,6 +19,7 @@ public final class RestoreScheduler {
   private final RestoreRunner runner;
   private final Workers remoteWorkers;
   private final Workers sourceWorkers;
+  private final Workers exportWorkers;
   private final Map<String, RestoreRequest.Site> sitesByJob =
       CacheBuilder.newBuilder()
           .maximumSize(MAX_CACHED_SITES)
@@ -32,6 +33,7 @@ public final class RestoreScheduler {
     this.runner = runner;
     this.remoteWorkers = createWorkers(tasks, "restore");
     this.sourceWorkers = createWorkers(tasks, "source-restore");
+    this.exportWorkers = createWorkers(tasks, "export");
   }
 
   private Workers createWorkers(TaskRunner tasks, String name) {
@@ -62,6 +64,10 @@ public final class RestoreScheduler {
       // The step reads the spec too, and reports the failure.
       return sourceWorkers;
     }
-    return sitesByJob.get(id) == RestoreRequest.Site.SOURCE ? sourceWorkers : remoteWorkers;
+    return switch (sitesByJob.getOrDefault(id, RestoreRequest.Site.REMOTE)) {
+      case REMOTE -> remoteWorkers;
+      case SOURCE -> sourceWorkers;
+      case HFILE_EXPORT, JSONL_EXPORT -> exportWorkers;
+    };
   }
 }

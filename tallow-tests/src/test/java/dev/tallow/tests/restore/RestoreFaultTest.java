@@ -57,6 +57,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Restores into targets that hold no data, while a site or the repository fails. */
 @Timeout(300)
@@ -69,6 +71,7 @@ class RestoreFaultTest {
   private ChainBuilder chain;
   private Storage overflow;
   private boolean isSourceBlocked = true;
+  private RestoreRequest.Site blockedSite = RestoreRequest.Site.SOURCE;
   private final Set<String> existingNamespaces = ConcurrentHashMap.newKeySet();
   private final Set<String> publishedNamespaces = ConcurrentHashMap.newKeySet();
 
@@ -122,14 +125,17 @@ class RestoreFaultTest {
         this::createTarget);
   }
 
-  @Test
-  void blockedRestoreToTheSourceDelaysNoRestoreToTheRemoteSite() throws Exception {
+  @ParameterizedTest
+  @EnumSource(names = {"SOURCE", "HFILE_EXPORT"})
+  void blockedRestoreToTheSourceDelaysNoRestoreToTheRemoteSite(RestoreRequest.Site site)
+      throws Exception {
+    blockedSite = site;
     TaskRunner tasks = new TaskRunner();
     try (tasks) {
       RestoreScheduler scheduler =
           new RestoreScheduler(context, new RestoreRunner(context, Runnable::run), tasks);
       tasks.repeat("listing", () -> Duration.ofMillis(50), scheduler::wakeOwnedSteps);
-      submitRestore(RestoreRequest.Site.SOURCE);
+      submitRestore(site);
       sourceLoadStarted.await();
 
       String id = submitRestore(RestoreRequest.Site.REMOTE);
@@ -420,9 +426,7 @@ class RestoreFaultTest {
     return Reflection.newProxy(
         RestoreTarget.class,
         (proxy, method, arguments) -> {
-          if (isSourceBlocked
-              && site == RestoreRequest.Site.SOURCE
-              && method.getName().equals("load")) {
+          if (isSourceBlocked && site == blockedSite && method.getName().equals("load")) {
             sourceLoadStarted.countDown();
             Thread.sleep(Long.MAX_VALUE);
           }
