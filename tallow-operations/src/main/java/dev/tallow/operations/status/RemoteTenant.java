@@ -176,6 +176,17 @@ public record RemoteTenant(
             standby.progressedAt()));
   }
 
+  RemoteTenant withPromotionErrorText(String text) {
+    Controls replaced = controls;
+    if (controls.switchover() != null && controls.switchover().error() != null) {
+      replaced = replaced.withSwitchover(controls.switchover().withError(text));
+    }
+    if (controls.failover() != null && controls.failover().error() != null) {
+      replaced = replaced.withFailover(controls.failover().withError(text));
+    }
+    return withState(window, standby, replaced);
+  }
+
   RemoteTenant withDrillErrorText(String text) {
     Controls.Drill drill = controls.drill();
     return drill == null || !hasFailedDrill()

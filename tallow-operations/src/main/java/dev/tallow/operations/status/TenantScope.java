@@ -111,7 +111,10 @@ public record TenantScope(TenantId tenant) {
                 .map(RemoteTenant::withoutDivergedCuts)
                 .map(
                     catalog ->
-                        catalog.withStandbyErrorText(HIDDEN_CAUSE).withDrillErrorText(HIDDEN_CAUSE))
+                        catalog
+                            .withStandbyErrorText(HIDDEN_CAUSE)
+                            .withDrillErrorText(HIDDEN_CAUSE)
+                            .withPromotionErrorText(HIDDEN_CAUSE))
                 .toList());
       }
 

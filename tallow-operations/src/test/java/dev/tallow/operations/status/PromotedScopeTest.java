@@ -8,6 +8,7 @@ import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
+import dev.tallow.common.primary.Switchover;
 import dev.tallow.common.work.Stall;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Window;
@@ -94,6 +95,19 @@ class PromotedScopeTest {
         .tenants()
         .get(0)
         .primarySite();
+  }
+
+  @Test
+  void errorsOfASwitchoverAndAFailbackAreHidden() throws Exception {
+    String error = "Call From namenode1 failed";
+    Controls controls =
+        Controls.NONE
+            .withFailover(
+                new Failover(
+                    TENANT, SYNC_POINT, Failover.Phase.PROMOTED, LOG_END, null, 0, error, null))
+            .withSwitchover(new Switchover(Site.REMOTE, false, LOG_END, 0, 0, null, 0, error));
+
+    assertThat(readReport(controls).toString()).doesNotContain(error).contains("has the cause");
   }
 
   @Test
