@@ -85,7 +85,11 @@ public final class ExportTarget implements RestoreTarget {
 
   @Override
   public boolean checkTarget(String uri, List<String> tables, int regionCount) throws IOException {
-    requireOnlyStagedFiles(uri, STAGED_NAME.asMatchPredicate());
+    try {
+      requireOnlyStagedFiles(uri, STAGED_NAME.asMatchPredicate());
+    } catch (IllegalArgumentException e) {
+      throw new ConfigException("an export's directory cannot be '" + uri + "': " + e.getMessage());
+    }
     return false;
   }
 

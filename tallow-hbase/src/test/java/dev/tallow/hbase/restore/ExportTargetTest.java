@@ -3,6 +3,7 @@ package dev.tallow.hbase.restore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
@@ -60,6 +61,14 @@ class ExportTargetTest {
 
     assertThat(directory.resolve("_temporary").toFile().list()).containsExactly("0");
     assertThat(foreign).exists();
+  }
+
+  @Test
+  void directoryThatHdfsCannotNameIsBadInput() {
+    String uri = "hdfs://127.0.0.1:70000/exports";
+    assertThatThrownBy(() -> target.checkTarget(uri, List.of(), 0))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(uri);
   }
 
   @Test

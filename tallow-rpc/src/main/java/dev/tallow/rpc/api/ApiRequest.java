@@ -40,9 +40,13 @@ public final class ApiRequest {
     return parameters.get(name);
   }
 
-  /** Returns a parameter of the route's path. */
+  /** Returns a required parameter. */
   public String getParameter(String name) {
-    return Objects.requireNonNull(parameters.get(name), name);
+    String text = parameters.get(name);
+    if (text == null) {
+      throw new ApiException(ApiException.BAD_REQUEST, "parameter " + name + " is required");
+    }
+    return text;
   }
 
   public <T> T parseParameter(String name, Function<String, T> parser, T defaultValue) {

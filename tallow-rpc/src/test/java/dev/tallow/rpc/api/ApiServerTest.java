@@ -88,6 +88,15 @@ class ApiServerTest {
   }
 
   @Test
+  void missingRequiredParameterIsBadInput() {
+    assertThatThrownBy(() -> new ApiRequest(Map.of(), new byte[0], null).getParameter("to"))
+        .isInstanceOfSatisfying(
+            ApiException.class,
+            e -> assertThat(e.getStatusCode()).isEqualTo(ApiException.BAD_REQUEST))
+        .hasMessageContaining("to is required");
+  }
+
+  @Test
   void pathParameterStaysText() throws Exception {
     String name = "a/../b?c=d e+\u00e9%";
 
