@@ -44,6 +44,9 @@ final class UninstallCommand extends Subcommand {
             (tenant, bytes) ->
                 lines.add("Discarded unshipped log of " + tenant + ": " + Units.formatSize(bytes)));
     lines.add("The repository and the standby are unchanged.");
+    if (result.obstacle() != null) {
+      lines.add("The command would be refused: " + result.obstacle() + ".");
+    }
     if (!result.runningAgents().isEmpty()) {
       lines.add("First stop the agents " + result.runningAgents() + ".");
     }

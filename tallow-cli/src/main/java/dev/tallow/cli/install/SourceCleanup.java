@@ -14,6 +14,7 @@ import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.store.ClusterBindings;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.wal.PluginMonitor;
+import dev.tallow.hbase.wal.ReadOnlyNamespaces;
 import dev.tallow.plugin.source.SourceMasterObserver;
 import dev.tallow.rpc.membership.MemberGroup;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
@@ -26,9 +27,11 @@ import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.hadoop.hbase.client.Admin;
+import org.jspecify.annotations.Nullable;
 
 /** Releases what Tallow keeps at the source. It never opens the repository. */
 public final class SourceCleanup {
@@ -56,6 +59,7 @@ public final class SourceCleanup {
    * @param unshippedBytes log that the remote site has not confirmed, by tenant
    * @param pluginLoaded whether HBase still runs the plugin, in which case the kill switch stays
    *     set
+   * @param obstacle why the plugin must stay; null if no tenant that runs elsewhere depends on it
    */
   public record Result(
       boolean dryRun,
@@ -64,7 +68,8 @@ public final class SourceCleanup {
       long heldBytes,
       List<String> snapshots,
       List<String> directories,
-      boolean pluginLoaded) {}
+      boolean pluginLoaded,
+      @Nullable String obstacle) {}
 
   /** Lists what {@link #releaseAll} would release. */
   public static Result inspectSource(Settings settings) throws IOException, InterruptedException {
@@ -82,6 +87,9 @@ public final class SourceCleanup {
       throws IOException, InterruptedException {
     try (HBaseSite site = HBaseSite.loadInteractive(settings, SiteSettings.SOURCE_HBASE_CONFIG)) {
       Result result = inspectSite(settings, site, false);
+      if (result.obstacle() != null) {
+        throw new RefusedException(result.obstacle());
+      }
       if (!result.runningAgents().isEmpty()) {
         throw new RefusedException(
             "agents %s are running; stop them, wait for node.session-timeout and try again"
@@ -129,6 +137,8 @@ public final class SourceCleanup {
       }
     }
     try (Admin admin = site.getConnection().getAdmin()) {
+      boolean isPluginLoaded =
+          admin.getMasterCoprocessorNames().contains(SourceMasterObserver.class.getSimpleName());
       return new Result(
           dryRun,
           ZooKeeperOwnership.listMembers(
@@ -140,7 +150,12 @@ public final class SourceCleanup {
               new TreeSet<>(
                   new HBaseSnapshotSource(site, () -> settings).listSnapshots().keySet())),
           directories,
-          admin.getMasterCoprocessorNames().contains(SourceMasterObserver.class.getSimpleName()));
+          isPluginLoaded,
+          isPluginLoaded
+              ? ReadOnlyNamespaces.read(site.getConfiguration(), Set.of(admin.listNamespaces()))
+                  .describeObstacle()
+                  .orElse(null)
+              : null);
     }
   }
 }

@@ -33,7 +33,7 @@ public final class RoleStore {
     this.records = new RecordDirectory(root, configuration);
   }
 
-  Set<String> listNamespaces() throws IOException {
+  public Set<String> listNamespaces() throws IOException {
     return records.listNames(DIRECTORY);
   }
 
