@@ -23,6 +23,9 @@ public final class RegionFence {
   /** The region's open sequence id, and its encoded name. */
   private static final String ATTRIBUTE = "tallow.region";
 
+  /** The region whose batch this thread is writing. A nested batch clears it, which is safe. */
+  private static final ThreadLocal<@Nullable HRegion> BATCH_REGION = new ThreadLocal<>();
+
   private RegionFence() {}
 
   public static void bindMutation(Mutation mutation, HRegionLocation location) {
@@ -54,6 +57,29 @@ public final class RegionFence {
   static void endWrite(@Nullable ServerRecorder recorder, Object key) {
     if (recorder != null) {
       recorder.getWriteFences().endWrite(key);
+    }
+  }
+
+  /** As {@link #beginWrite}, for a batch of {@code region} that {@link #endBatch} ends. */
+  static void beginBatch(@Nullable ServerRecorder recorder, Object batch, HRegion region)
+      throws DoNotRetryIOException, RegionTooBusyException {
+    beginWrite(recorder, batch, region.getRegionInfo().getTable().getNamespaceAsString());
+    BATCH_REGION.set(region);
+  }
+
+  static void endBatch(@Nullable ServerRecorder recorder, Object batch) {
+    BATCH_REGION.set(null);
+    endWrite(recorder, batch);
+  }
+
+  /** Checks an edit that no batch has admitted: {@code processRowsWithLocks} has no other hook. */
+  @SuppressWarnings("ReferenceEquality")
+  static void checkEdit(@Nullable ServerRecorder recorder, HRegion region)
+      throws DoNotRetryIOException, RegionTooBusyException {
+    if (recorder != null && BATCH_REGION.get() != region) {
+      recorder
+          .getWriteFences()
+          .beginProcessorWrite(region.getRegionInfo().getTable().getNamespaceAsString());
     }
   }
 

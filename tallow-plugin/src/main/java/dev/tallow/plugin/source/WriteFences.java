@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.security.AccessControlException;
@@ -36,6 +37,15 @@ final class WriteFences {
 
   private record Admission(String namespace, RunningWrite write) {}
 
+  /** The key of the last write that {@code thread} made to {@code namespace} with a processor. */
+  private record ProcessorKey(Thread thread, String namespace) {
+    /** HBase runs no hook after such a write, and its thread need not serve a call. */
+    boolean hasEnded() {
+      return Stream.of(thread.getStackTrace())
+          .noneMatch(frame -> frame.getMethodName().equals("processRowsWithLocks"));
+    }
+  }
+
   WriteFences(ClusterFlags flags, BooleanSupplier killSwitch) {
     this.flags = flags;
     this.killSwitch = killSwitch;
@@ -58,11 +68,28 @@ final class WriteFences {
       tryReadFences();
       if (fencedNamespaces.contains(namespace)) {
         throw new DoNotRetryIOException(
-            "namespace %s is fenced because its standby was promoted; write to the remote site, or run 'tallow standby failback %1$s'"
+            "namespace %s is fenced because its standby was promoted; write to the other site, or run 'tallow standby failback %1$s'"
                 .formatted(namespace));
       }
       beginWrite(key, namespace);
     }
+  }
+
+  /** Admits a write of {@code processRowsWithLocks} until that method returns, or throws. */
+  void beginProcessorWrite(String namespace) throws DoNotRetryIOException, RegionTooBusyException {
+    beginWrite(new ProcessorKey(Thread.currentThread(), namespace), namespace);
+  }
+
+  /** Removes only the admission that was examined, because its thread may have begun another. */
+  @SuppressWarnings("ReferenceEquality")
+  private void removeEndedProcessorWrites() {
+    admissions.forEach(
+        (key, admission) -> {
+          if (key instanceof ProcessorKey processor && processor.hasEnded()) {
+            admissions.computeIfPresent(
+                key, (same, current) -> current == admission ? null : current);
+          }
+        });
   }
 
   /** Must follow the write's WAL sync or its failure. */
@@ -73,6 +100,7 @@ final class WriteFences {
   /** Reads the fences again, and lists the fenced namespaces that have no running write. */
   Set<String> listDrainedNamespaces() throws IOException {
     readFences();
+    removeEndedProcessorWrites();
     Set<String> drained = new TreeSet<>(killSwitch.getAsBoolean() ? Set.of() : fencedNamespaces);
     admissions.values().stream()
         .filter(admission -> !admission.write().isAnswered())
@@ -85,6 +113,7 @@ final class WriteFences {
     long readNumber = readCount.incrementAndGet();
     ClusterFlags.State state = flags.readState();
     applyFences(readNumber, state.fences());
+    removeEndedProcessorWrites();
     return state;
   }
 

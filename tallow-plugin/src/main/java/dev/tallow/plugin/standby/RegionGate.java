@@ -161,6 +161,15 @@ final class RegionGate {
     }
   }
 
+  /** Checks a client's edit, because {@code processRowsWithLocks} skips {@link #beginWrite}. */
+  void checkEdit(RegionCoprocessorEnvironment region) throws IOException {
+    if (Fence.findCallerSession() == null) {
+      String namespace = region.getRegionInfo().getTable().getNamespaceAsString();
+      role.checkCaller(namespace, isRemoteSite);
+      Fence.checkCaller(namespace, getFence(region));
+    }
+  }
+
   void endWrite() {
     if (fence != null) {
       synchronized (this) {

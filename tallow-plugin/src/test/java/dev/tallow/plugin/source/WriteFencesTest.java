@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Set;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HConstants;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,5 +63,19 @@ class WriteFencesTest {
     isKillSwitchSet = true;
 
     assertThat(fences.listDrainedNamespaces()).isEmpty();
+  }
+
+  @Test
+  void drainWaitsForARowProcessorUntilItReturnsAndRefusesTheNext() throws IOException {
+    assertThat(processRowsWithLocks()).isEmpty();
+    assertThat(fences.listDrainedNamespaces()).containsExactly("acme");
+    assertThatThrownBy(this::processRowsWithLocks).hasMessageContaining("is fenced");
+  }
+
+  /** Has the name of HBase's method, and returns what a drain finds while that runs. */
+  private Set<String> processRowsWithLocks() throws IOException {
+    fences.beginProcessorWrite("acme");
+    flags.setFence("acme@1", true);
+    return fences.listDrainedNamespaces();
   }
 }
