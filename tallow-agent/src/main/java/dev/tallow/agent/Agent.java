@@ -1,6 +1,7 @@
 package dev.tallow.agent;
 
 import dev.tallow.agent.api.AgentApi;
+import dev.tallow.agent.api.SpoolAlerts;
 import dev.tallow.agent.capture.CaptureService;
 import dev.tallow.agent.capture.PeerService;
 import dev.tallow.agent.failover.FailoverService;
@@ -12,7 +13,6 @@ import dev.tallow.agent.spool.BackfillService;
 import dev.tallow.agent.spool.SpoolService;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.LinkSettings;
-import dev.tallow.common.config.MonitoringSettings;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SettingsFile;
@@ -32,7 +32,6 @@ import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.store.StorageRequirements;
 import dev.tallow.hbase.wal.HBaseDrainCluster;
 import dev.tallow.hbase.wal.HBaseWalSource;
-import dev.tallow.hbase.wal.WebhookPublisher;
 import dev.tallow.rpc.BindingMonitor;
 import dev.tallow.rpc.Daemon;
 import dev.tallow.rpc.membership.MemberGroup;
@@ -94,15 +93,7 @@ public final class Agent {
             context, spool, walSource, () -> SelectionSettings.getPluginSelection(file.get()));
     BufferedSpool buffered = pipeline.buffered();
     CaptureService capture = pipeline.capture();
-    WebhookPublisher webhook = new WebhookPublisher(site.getConfiguration(), spoolUri);
-    tasks.repeat(
-        "webhook-publication",
-        () -> file.get().get(MonitoringSettings.SAMPLE_INTERVAL),
-        () -> {
-          if (ownership.owns("monitoring/alerts")) {
-            webhook.publishWebhook(file.get());
-          }
-        });
+    SpoolAlerts.publishWebhook(context);
     daemon.register(PeerService.start(context, capture));
     SpoolService.start(context, spool, capture);
     LinkService link = daemon.register(LinkService.start(context, buffered));

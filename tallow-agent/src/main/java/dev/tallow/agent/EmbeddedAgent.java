@@ -1,6 +1,7 @@
 package dev.tallow.agent;
 
 import com.google.common.io.Closer;
+import dev.tallow.agent.api.SpoolAlerts;
 import dev.tallow.agent.full.FullService;
 import dev.tallow.agent.link.ShipperService;
 import dev.tallow.agent.spool.SpoolService;
@@ -120,6 +121,7 @@ public final class EmbeddedAgent implements Closeable {
             resources.register(new HBaseWalSource(site, spoolUri)),
             () -> settings.get().get(SelectionSettings.INCLUDE));
     SpoolService.startCollection(context, spool);
+    SpoolAlerts.startEmbedded(context);
     ShipperService.start(context, pipeline.buffered(), host.log(), new Priorities(settings, clock));
     RequestedBarriers barriers = new RequestedBarriers(pipeline.capture());
     tasks.repeat(

@@ -43,6 +43,58 @@ public interface AlertSource {
     }
   }
 
+  private static void addTimeToCap(
+      Map<String, String> conditions, SourceReport report, Settings settings, String remedy) {
+    Long seconds = report.estimateSecondsUntilCap();
+    if (seconds != null && seconds < settings.get(MonitoringSettings.TIME_TO_CAP).toSeconds()) {
+      conditions.put(
+          "time_to_cap",
+          "the retained log is %s and reaches log.cap %s in %s; %s"
+              .formatted(
+                  Units.formatSize(report.retainedBytes()),
+                  Units.formatSize(report.capBytes()),
+                  Times.formatDuration(seconds),
+                  remedy));
+    }
+  }
+
+  /**
+   * The spool of the tenants that run at the remote site. Its log accumulates while the repository
+   * is full or down, so its alerts must not depend on the repository.
+   */
+  record RemoteSpool(SiteReader<SourceReport> reader, Supplier<Settings> settings)
+      implements AlertSource {
+    /** Above the time for which the log waits while the repository accepts it. */
+    private static final long MIN_BACKLOG_MILLIS = 30_000;
+
+    @Override
+    public String getSite() {
+      return "remote";
+    }
+
+    @Override
+    public Map<String, String> readConditions() throws IOException, InterruptedException {
+      SourceReport report = reader.readReport(null);
+      Map<String, String> conditions = new TreeMap<>();
+      if (report.tenants().stream()
+          .anyMatch(
+              tenant ->
+                  tenant.retainedBytes() > 0
+                      && tenant.reportedAt() - tenant.queuedSince() > MIN_BACKLOG_MILLIS)) {
+        addTimeToCap(conditions, report, settings.get(), "check the repository, or raise log.cap");
+      }
+      return conditions;
+    }
+
+    /** A loss of capture may be a standby's, so {@link Remote} reports those that become gaps. */
+    @Override
+    public List<Event> listLosses() throws IOException, InterruptedException {
+      return reader.readEvents(null, Integer.MAX_VALUE).stream()
+          .filter(event -> event.type() == Event.Type.CAP_BREACH)
+          .toList();
+    }
+  }
+
   /** The source site reports lost log, stalls, the link and the time until the cap. */
   record Source(SiteReader<SourceReport> reader, Supplier<Settings> settings)
       implements AlertSource {
@@ -74,16 +126,8 @@ public interface AlertSource {
                   + " has been queued for longer than policy.target; check the repository, and run 'tallow status'");
         }
       }
-      Long seconds = report.isBacklogged() ? report.estimateSecondsUntilCap() : null;
-      if (seconds != null
-          && seconds < settings.get().get(MonitoringSettings.TIME_TO_CAP).toSeconds()) {
-        conditions.put(
-            "time_to_cap",
-            "the retained log is %s and reaches log.cap %s in %s; raise log.cap or link.bandwidth"
-                .formatted(
-                    Units.formatSize(report.retainedBytes()),
-                    Units.formatSize(report.capBytes()),
-                    Times.formatDuration(seconds)));
+      if (report.isBacklogged()) {
+        addTimeToCap(conditions, report, settings.get(), "raise log.cap or link.bandwidth");
       }
       return conditions;
     }

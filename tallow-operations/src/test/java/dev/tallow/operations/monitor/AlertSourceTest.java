@@ -54,18 +54,7 @@ class AlertSourceTest {
             Map.of(),
             List.of(),
             List.of(tenant));
-    SiteReader<SourceReport> site =
-        new SiteReader<>() {
-          @Override
-          public SourceReport readReport(String name) {
-            return report;
-          }
-
-          @Override
-          public List<Event> readEvents(String name, int limit) {
-            return List.of();
-          }
-        };
+    SiteReader<SourceReport> site = createReader(report, List.of());
 
     assertThat(
             new AlertSource.Source(site, () -> new Settings(Map.of("policy.target", "1h")))
@@ -80,5 +69,30 @@ class AlertSourceTest {
 
     assertThat(new AlertSource.Remote(site, () -> new Settings(Map.of())).listLosses())
         .isEqualTo(site.events);
+  }
+
+  @Test
+  void remoteSpoolAlertsOnItsBreachButNotOnAStandbysLossOfCapture() throws Exception {
+    Event breach = Event.of(1, Event.Type.CAP_BREACH, "acme", "the log exceeded its cap");
+    Event loss = Event.of(2, Event.Type.CAPTURE_LOSS, "standby", "a WAL is missing");
+    AlertSource alerts =
+        new AlertSource.RemoteSpool(
+            createReader(null, List.of(breach, loss)), () -> new Settings(Map.of()));
+
+    assertThat(alerts.listLosses()).containsExactly(breach);
+  }
+
+  private static SiteReader<SourceReport> createReader(SourceReport report, List<Event> events) {
+    return new SiteReader<>() {
+      @Override
+      public SourceReport readReport(String name) {
+        return report;
+      }
+
+      @Override
+      public List<Event> readEvents(String name, int limit) {
+        return events;
+      }
+    };
   }
 }

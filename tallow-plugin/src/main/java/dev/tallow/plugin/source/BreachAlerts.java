@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.PluginSettings;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.HttpURLConnection;
@@ -31,7 +32,7 @@ final class BreachAlerts {
 
   /** The shape of the agents' alerts. They name the tenants, which only capture can tell. */
   private static final String BODY =
-      "{\"time\":\"%s\",\"site\":\"source\",\"alert\":\"cap_breach\",\"state\":\"firing\",\"tenants\":[],"
+      "{\"time\":\"%s\",\"site\":\"%s\",\"alert\":\"cap_breach\",\"state\":\"firing\",\"tenants\":[],"
           + "\"text\":\"Tallow cap_breach: HBase's master has released files that no agent has captured;"
           + " check that an agent runs, and run 'tallow events'\"}";
 
@@ -56,7 +57,8 @@ final class BreachAlerts {
         try {
           Optional<String> url = new WebhookRecord(ControlDirectory.open(configuration)).findUrl();
           if (url.isPresent()) {
-            postAlert(url.get(), time);
+            postAlert(
+                url.get(), time, PluginSettings.isRemoteSite(configuration) ? "remote" : "source");
             Thread.sleep(MIN_ALERT_INTERVAL.toMillis());
           }
           return;
@@ -75,7 +77,7 @@ final class BreachAlerts {
     }
   }
 
-  private static void postAlert(String url, Instant time) throws IOException {
+  private static void postAlert(String url, Instant time, String site) throws IOException {
     HttpURLConnection connection = (HttpURLConnection) URI.create(url).toURL().openConnection();
     try {
       connection.setConnectTimeout(TIMEOUT_MILLIS);
@@ -84,7 +86,8 @@ final class BreachAlerts {
       connection.setRequestProperty("Content-Type", "application/json");
       connection.setDoOutput(true);
       try (OutputStream output = connection.getOutputStream()) {
-        output.write(BODY.formatted(TIME_FORMAT.format(time)).getBytes(StandardCharsets.UTF_8));
+        output.write(
+            BODY.formatted(TIME_FORMAT.format(time), site).getBytes(StandardCharsets.UTF_8));
       }
       if (connection.getResponseCode() / 100 != 2) {
         throw new IOException("HTTP status " + connection.getResponseCode());

@@ -39,7 +39,7 @@ public final class Webhook implements AlertNotifier.Sink {
   }
 
   /** Delivers the alerts of {@code source} from the one process of the site that owns them. */
-  static void start(
+  public static void start(
       AlertSource source,
       Storage storage,
       Supplier<Settings> settings,
