@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -58,10 +59,15 @@ public record ServerContext(
 
   /** Wakes {@code job} for each owned tenant whose catalog changes. */
   public void wakeOnCatalogChange(KeyedJob<TenantId> job) {
+    subscribeToOwnedTenants(job::wake);
+  }
+
+  /** Calls {@code listener}, which must not block, for each owned tenant whose catalog changes. */
+  public void subscribeToOwnedTenants(Consumer<TenantId> listener) {
     catalog.subscribe(
         tenant -> {
           if (ownership.owns(tenant.name())) {
-            job.wake(tenant);
+            listener.accept(tenant);
           }
         });
   }

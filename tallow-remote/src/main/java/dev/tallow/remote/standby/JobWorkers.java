@@ -1,8 +1,9 @@
 package dev.tallow.remote.standby;
 
 import dev.tallow.common.model.TenantId;
-import dev.tallow.common.work.KeyedJob;
+import dev.tallow.common.primary.Site;
 import dev.tallow.common.work.Notifications;
+import dev.tallow.common.work.PartitionedJob;
 import dev.tallow.common.work.TaskRunner;
 import java.io.IOException;
 import java.util.Map;
@@ -16,7 +17,7 @@ public final class JobWorkers {
   private final Function<TenantId, StandbyContext> contexts;
   private final Notifications notifications;
 
-  private final KeyedJob<Slot> slots;
+  private final PartitionedJob<Slot> slots;
   private final Map<TenantId, JobWorker> workers = new ConcurrentHashMap<>();
 
   /** One of the slices that may run at once for a tenant. */
@@ -31,7 +32,21 @@ public final class JobWorkers {
     this.contexts = contexts;
     this.notifications = notifications;
 
-    this.slots = tasks.newKeyedJob("standby-job", threadCount, this::runSlice);
+    this.slots =
+        new PartitionedJob<>(
+            tasks,
+            "standby-job",
+            "source-standby-job",
+            threadCount,
+            slot ->
+                getWorker(slot.tenant())
+                        .getContext()
+                        .catalog()
+                        .getCommittedState()
+                        .controls()
+                        .getStandbySite()
+                    == Site.SOURCE,
+            this::runSlice);
     subscribe(
         JobWorker.WORK_TOPIC,
         tenant ->

@@ -10,7 +10,7 @@ import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
-import dev.tallow.common.work.KeyedJob;
+import dev.tallow.common.work.PartitionedJob;
 import dev.tallow.common.work.Stall;
 import dev.tallow.hbase.standby.HBasePrimarySite;
 import dev.tallow.remote.branch.OverflowPromotions;
@@ -68,7 +68,7 @@ public final class PrimaryService {
   private final SecureRandom random = new SecureRandom();
   private final Cache<TenantId, PrimaryRecord> settledRecords =
       CacheBuilder.newBuilder().expireAfterWrite(CHECK_INTERVAL).build();
-  private final CompletableFuture<KeyedJob<TenantId>> job = new CompletableFuture<>();
+  private final CompletableFuture<PartitionedJob<TenantId>> job = new CompletableFuture<>();
 
   private PrimaryService(
       ServerContext context,
@@ -92,8 +92,18 @@ public final class PrimaryService {
       Function<Site, SealRequests> seals) {
     PrimaryService service = new PrimaryService(context, repository, standbys, seals);
     context.tasks().repeat("lost-records", () -> CHECK_INTERVAL, service::detectLostRecords);
-    service.job.complete(
-        context.repeatForOwnedTenants(JOB, () -> INTERVAL, THREAD_COUNT, service::advanceTenant));
+    // While a site is silent, the checks of all other tenants wait for it.
+    PartitionedJob<TenantId> job =
+        new PartitionedJob<>(
+            context.tasks(),
+            JOB,
+            "primary-change",
+            THREAD_COUNT,
+            tenant -> repository.findControls(tenant).findPendingSwitchover().isPresent(),
+            service::advanceTenant);
+    service.job.complete(job);
+    context.tasks().repeat(JOB, () -> INTERVAL, () -> job.pollKeys(context.listOwnedTenants()));
+    context.subscribeToOwnedTenants(job::wake);
     return service;
   }
 

@@ -1,16 +1,18 @@
 package dev.tallow.server.standby;
 
 import com.google.common.collect.Comparators;
+import com.google.common.collect.Maps;
 import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.link.ReturnBudget;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.work.Job;
-import dev.tallow.common.work.KeyedJob;
 import dev.tallow.common.work.KeyedPermits;
 import dev.tallow.common.work.LogStage;
 import dev.tallow.common.work.Notifications;
+import dev.tallow.common.work.PartitionedJob;
+import dev.tallow.common.work.TaskRunner;
 import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -31,17 +33,23 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Runs the appliers of the tenants that this server owns, and its shares of any tenant's job. */
+/**
+ * Runs the appliers of the tenants that this server owns, and its shares of any tenant's job. Each
+ * site's standbys have their own threads and permits, because calls to a silent site keep theirs.
+ */
 public final class StandbyService implements Closeable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
@@ -69,19 +77,19 @@ public final class StandbyService implements Closeable {
   private final ServerContext context;
   private final FrameReceiver receiver;
   private final RecentFrames frames;
-  private final CompletableFuture<KeyedJob<TenantId>> applierJob = new CompletableFuture<>();
+  private final CompletableFuture<PartitionedJob<TenantId>> applierJob = new CompletableFuture<>();
   private final SiteClusters clusters;
 
   /** For loads, DDL and backlogs, which must not delay the tenants that are current. */
-  private final KeyedPermits<TenantId> slowWorkPermits;
+  private final Map<Site, KeyedPermits<TenantId>> slowWorkPermits;
 
   private final AgentLoads agentLoads;
-  private final Executor stepExecutor;
+  private final Map<Site, Executor> stepExecutors;
   private final Executor readExecutor;
   private final JobWorkers workers;
   private final Map<TenantId, StandbyApplier> appliers = new ConcurrentHashMap<>();
   private final OverflowPromotions promotions;
-  private volatile @Nullable KeyedJob<TenantId> scrubJob;
+  private volatile @Nullable PartitionedJob<TenantId> scrubJob;
 
   private StandbyService(
       ServerContext context,
@@ -96,11 +104,19 @@ public final class StandbyService implements Closeable {
     this.agentLoads = new AgentLoads(context.ownership(), context.clock());
     int threadCount = context.settings().get().get(StandbySettings.LOAD_THREADS);
     this.slowWorkPermits =
-        new KeyedPermits<>(
-            context.settings().get().get(StandbySettings.THREADS),
-            tenant -> applierJob.join().wake(tenant));
-    this.stepExecutor =
-        context.tasks().newExecutor("standby-step", THREADS_PER_RANGE * threadCount);
+        Maps.toMap(
+            List.of(Site.values()),
+            site ->
+                new KeyedPermits<>(
+                    context.settings().get().get(StandbySettings.THREADS),
+                    tenant -> applierJob.join().wake(tenant)));
+    this.stepExecutors =
+        Maps.toMap(
+            List.of(Site.values()),
+            site ->
+                context
+                    .tasks()
+                    .newExecutor(site + "-standby-step", THREADS_PER_RANGE * threadCount));
     this.readExecutor = context.tasks().newExecutor("standby-read", READ_THREAD_COUNT);
     this.workers =
         new JobWorkers(
@@ -137,17 +153,15 @@ public final class StandbyService implements Closeable {
         .subscribe(OverflowPromotions.TOPIC, topic -> overflowCheck.wake());
     receiver.subscribe(committed -> committed.forEach(service::keepFrame));
 
-    KeyedJob<TenantId> job =
-        context
-            .tasks()
-            .repeatForEach(
-                "standby",
-                () -> INTERVAL,
-                context.settings().get().get(StandbySettings.THREADS) + SHORT_STEP_THREAD_COUNT,
-                service::listTenants,
-                service::applyLog);
+    PartitionedJob<TenantId> job =
+        service.repeatForEachSite(
+            "standby",
+            () -> INTERVAL,
+            context.settings().get().get(StandbySettings.THREADS) + SHORT_STEP_THREAD_COUNT,
+            service::listTenants,
+            service::applyLog);
     service.applierJob.complete(job);
-    context.wakeOnCatalogChange(job);
+    context.subscribeToOwnedTenants(job::wake);
     service.workers.subscribeToResults(
         tenant -> {
           if (service.appliers.containsKey(tenant)) {
@@ -155,14 +169,12 @@ public final class StandbyService implements Closeable {
           }
         });
     service.scrubJob =
-        context
-            .tasks()
-            .repeatForEach(
-                "standby-scrub",
-                service::computeScrubInterval,
-                SCRUB_THREAD_COUNT,
-                () -> Set.copyOf(service.appliers.keySet()),
-                service::scrubCopy);
+        service.repeatForEachSite(
+            "standby-scrub",
+            service::computeScrubInterval,
+            SCRUB_THREAD_COUNT,
+            () -> Set.copyOf(service.appliers.keySet()),
+            service::scrubCopy);
     context
         .tasks()
         .repeatForEach(
@@ -176,6 +188,31 @@ public final class StandbyService implements Closeable {
                     context.settings().get(),
                     context.clock().millis()));
     return service;
+  }
+
+  private PartitionedJob<TenantId> repeatForEachSite(
+      String name,
+      Supplier<Duration> interval,
+      int threadCount,
+      TaskRunner.KeySource<TenantId> tenants,
+      TaskRunner.KeyedTask<TenantId> task) {
+    PartitionedJob<TenantId> job =
+        new PartitionedJob<>(
+            context.tasks(),
+            name,
+            "source-" + name,
+            threadCount,
+            tenant -> getStandbySite(tenant) == Site.SOURCE,
+            task);
+    context.tasks().repeat(name, interval, () -> job.pollKeys(tenants.listKeys()));
+    return job;
+  }
+
+  /** The applier of a tenant that has moved to another server only gets closed. */
+  private Site getStandbySite(TenantId tenant) {
+    return context.ownership().owns(tenant.name())
+        ? selectSite(context.catalog().open(tenant))
+        : Site.REMOTE;
   }
 
   private void keepFrame(TenantId tenant, LogFrame frame) {
@@ -204,28 +241,34 @@ public final class StandbyService implements Closeable {
   }
 
   private void applyLog(TenantId tenant) throws IOException, InterruptedException {
+    Site site = getStandbySite(tenant);
+    getPermits(site.getOther()).release(tenant);
     boolean awaitsPermit = false;
     try {
-      awaitsPermit = runApplier(tenant);
+      awaitsPermit = runApplier(tenant, site);
     } finally {
       if (!awaitsPermit) {
-        slowWorkPermits.release(tenant);
+        getPermits(site).release(tenant);
       }
     }
   }
 
+  private KeyedPermits<TenantId> getPermits(Site site) {
+    return Objects.requireNonNull(slowWorkPermits.get(site));
+  }
+
   /** Returns whether the tenant's next work waits for a permit. */
-  private boolean runApplier(TenantId tenant) throws IOException, InterruptedException {
+  private boolean runApplier(TenantId tenant, Site site) throws IOException, InterruptedException {
     StandbyApplier applier = getApplier(tenant);
     Instant deadline = context.clock().instant().plus(TIME_SLICE);
     while (context.ownership().owns(tenant.name())) {
-      if (!applier.isCurrent() && !slowWorkPermits.tryAcquire(tenant)) {
+      if (!applier.isCurrent() && !getPermits(site).tryAcquire(tenant)) {
         return true;
       }
       if (isShadowed(tenant) || !applier.runOnce()) {
         return false;
       }
-      if (context.clock().instant().isAfter(deadline)) {
+      if (context.clock().instant().isAfter(deadline) || getStandbySite(tenant) != site) {
         applierJob.join().wake(tenant);
         return false;
       }
@@ -247,7 +290,7 @@ public final class StandbyService implements Closeable {
 
   private void scrubCopy(TenantId tenant) throws IOException {
     StandbyApplier applier = appliers.get(tenant);
-    KeyedJob<TenantId> job = scrubJob;
+    PartitionedJob<TenantId> job = scrubJob;
     if (applier != null && job != null && !isShadowed(tenant) && !applier.scrubCopy()) {
       job.wakeAfter(tenant, SCRUB_RETRY_DELAY);
     }
@@ -300,9 +343,18 @@ public final class StandbyService implements Closeable {
         context.settings(),
         context.clock(),
         context.ownership(),
-        stepExecutor,
+        task -> Objects.requireNonNull(stepExecutors.get(selectSite(catalog))).execute(task),
         readExecutor,
         frames);
+  }
+
+  /** Work on an unreadable catalog calls no site, and reports that failure itself. */
+  private static Site selectSite(TenantCatalog catalog) {
+    try {
+      return catalog.getCommittedState().controls().getStandbySite();
+    } catch (IOException e) {
+      return Site.REMOTE;
+    }
   }
 
   @Override
