@@ -1,9 +1,12 @@
 package dev.tallow.remote.failover;
 
+import com.google.common.collect.Lists;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.Site;
+import dev.tallow.common.primary.Term;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
@@ -31,7 +34,7 @@ public record NamespaceAdopter(
     List<TenantId> listUnfencedNamespaces() throws IOException;
   }
 
-  /** Does nothing unless one of {@code tenants} is promoted. */
+  /** Does nothing unless one of {@code tenants} runs at the remote site. */
   public void adoptNamespaces(List<TenantId> tenants) throws IOException {
     long promotionTime = Long.MAX_VALUE;
     for (Map.Entry<TenantId, Controls> entry :
@@ -42,6 +45,10 @@ public record NamespaceAdopter(
         // A branch is created just after its copy has become writable.
         promotionTime =
             Math.min(promotionTime, Math.min(failover.syncPoint(), tenant.incarnation()));
+      }
+      Controls controls = entry.getValue();
+      if (controls.getStandbySite() == Site.SOURCE) {
+        promotionTime = Math.min(promotionTime, findMoveTime(controls));
       }
     }
     if (promotionTime == Long.MAX_VALUE) {
@@ -62,6 +69,24 @@ public record NamespaceAdopter(
             adoptNamespace(namespace);
           }
         });
+  }
+
+  /** Returns since when a tenant with a record runs at the remote site, without a return. */
+  private static long findMoveTime(Controls controls) {
+    long boundaryTime = Long.MAX_VALUE;
+    for (Term term : Lists.reverse(controls.getPrimary().terms())) {
+      if (term.primary() != Site.REMOTE) {
+        break;
+      }
+      boundaryTime = term.boundaryTime();
+    }
+    // The first term at the remote site may continue a branch, which began earlier.
+    for (Controls.Divergence divergence : controls.divergences()) {
+      if (divergence.to() >= boundaryTime) {
+        return divergence.from();
+      }
+    }
+    return boundaryTime;
   }
 
   /** {@link CopyReconciler} then gives the namespace its fence. */

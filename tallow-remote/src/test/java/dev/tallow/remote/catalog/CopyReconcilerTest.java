@@ -13,6 +13,8 @@ import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.primary.Site;
+import dev.tallow.common.primary.Term;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.CopyRecords;
@@ -20,6 +22,7 @@ import dev.tallow.remote.failover.BranchHandover;
 import dev.tallow.remote.failover.CopyReconciler;
 import dev.tallow.remote.failover.NamespaceAdopter;
 import dev.tallow.remote.failover.PromotedCopies;
+import dev.tallow.remote.primary.TermChanges;
 import dev.tallow.remote.restore.RestoreContext;
 import dev.tallow.remote.restore.RestoreStore;
 import dev.tallow.remote.restore.Restores;
@@ -197,6 +200,31 @@ class CopyReconcilerTest {
     fixture.repository.refreshTenants();
     TenantId recreated = new TenantId("new", fixture.time.addAndGet(1_000));
 
+    adoptNamespace(recreated, branch);
+
+    assertThat(fixture.repository.findTenant("new")).contains(recreated);
+  }
+
+  @Test
+  void newNamespaceIsAdoptedWhileATenantWithARecordRunsAtTheRemoteSite() throws IOException {
+    TenantId switched = new TenantId("switched", 1);
+    TenantId older = new TenantId("older", fixture.time.get());
+    TenantCatalog catalog = fixture.repository.open(switched);
+    catalog.appendSegments(List.of(Segment.ofIdle(0, fixture.time.addAndGet(1_000))), 0);
+    TenantId created = new TenantId("new", fixture.time.addAndGet(1_000));
+    adoptNamespace(created, switched);
+    assertThat(fixture.repository.findTenant("new")).isEmpty();
+
+    catalog.commit(
+        update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
+    adoptNamespace(older, switched);
+    adoptNamespace(created, switched);
+
+    assertThat(fixture.repository.findTenant("new")).contains(created);
+    assertThat(fixture.repository.findTenant("older")).isEmpty();
+  }
+
+  private void adoptNamespace(TenantId unfenced, TenantId ownedTenant) throws IOException {
     Restores restores =
         new Restores(
             new RestoreContext(
@@ -208,10 +236,8 @@ class CopyReconcilerTest {
                 new RestoreStore(fixture.storage),
                 site -> null));
 
-    new NamespaceAdopter(fixture.repository, () -> List.of(recreated), restores, () -> SETTINGS)
-        .adoptNamespaces(List.of(branch));
-
-    assertThat(fixture.repository.findTenant("new")).contains(recreated);
+    new NamespaceAdopter(fixture.repository, () -> List.of(unfenced), restores, () -> SETTINGS)
+        .adoptNamespaces(List.of(ownedTenant));
   }
 
   @Test
