@@ -12,6 +12,7 @@ import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.DeferredSettings;
@@ -22,6 +23,8 @@ import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.FrozenCopies;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
+import dev.tallow.hbase.standby.RejoinSnapshots;
+import dev.tallow.remote.clone.StandbySnapshot;
 import dev.tallow.remote.failover.BranchRecords;
 import dev.tallow.remote.failover.LostBranches;
 import dev.tallow.remote.restore.RestoreTarget;
@@ -171,6 +174,9 @@ class ThrottledCopyIT {
           QuotaSettingsFactory.limitTableSpace(table, 1L << 30, SpaceViolationPolicy.NO_WRITES));
 
       admin.snapshot("tallow-full-0123456789abcdef", table);
+      var record = PrimaryRecord.createInitial(dev.tallow.common.primary.Site.REMOTE);
+      admin.snapshot(new RejoinSnapshots(null, TENANT, record).getPrefix() + "limited", table);
+      admin.snapshot(StandbySnapshot.formatPrefix(TENANT) + 1, table);
       admin.snapshot("own", table);
 
       assertThat(
