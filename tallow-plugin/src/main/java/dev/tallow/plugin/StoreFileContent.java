@@ -2,8 +2,11 @@ package dev.tallow.plugin;
 
 import java.io.IOException;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.BlockLocation;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.io.hfile.HFile;
@@ -32,5 +35,24 @@ public final class StoreFileContent {
         storeFile.getFileSystem(configuration),
         getStatus(configuration, storeFile).getPath(),
         configuration);
+  }
+
+  /**
+   * Throws unless the NameNode knows a replica of each block of {@code file} that no reader and no
+   * DataNode's scanner has found corrupt. It reads no content.
+   */
+  public static void checkBlocks(FileSystem fileSystem, FileStatus file) throws IOException {
+    BlockLocation[] blocks =
+        file instanceof LocatedFileStatus located && located.getBlockLocations() != null
+            ? located.getBlockLocations()
+            : fileSystem.getFileBlockLocations(file, 0, file.getLen());
+    for (BlockLocation block : blocks) {
+      if (block.isCorrupt()) {
+        throw new ChecksumException("every replica of a block is corrupt", block.getOffset());
+      }
+      if (block.getHosts().length == 0) {
+        throw new IOException("no DataNode has the block at offset " + block.getOffset());
+      }
+    }
   }
 }

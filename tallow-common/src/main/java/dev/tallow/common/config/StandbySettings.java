@@ -43,7 +43,7 @@ public final class StandbySettings {
       Setting.ofDuration(
           "standby.scrub-interval",
           "1m",
-          "time between checks of a standby's files, each of which reads 1 MiB or a 10,000th of every region; at least 0.5 s for each region of a server's tenants");
+          "time between checks of a standby's files, which read every block once a week; at least 0.5 s for each region of a server's tenants");
   public static final Setting<Duration> UNAVAILABLE_TIMEOUT =
       Setting.ofDuration(
           "standby.unavailable-timeout",

@@ -71,6 +71,11 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     return scrubClient.scrubTable(TableName.valueOf(namespace, table));
   }
 
+  @Override
+  public TableRead readTable(String namespace, String table, long maxBytes) throws IOException {
+    return scrubClient.readTable(TableName.valueOf(namespace, table), maxBytes);
+  }
+
   /** Counts the regions that one scrub of each of {@code namespaces} probes. */
   public int countScrubbedRegions(Set<String> namespaces) {
     return scrubClient.countRegions(namespaces);

@@ -13,6 +13,8 @@ import dev.tallow.common.primary.Term;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.primary.PrimarySite;
+import dev.tallow.remote.standby.CopyEligibility;
+import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.Closeable;
 import java.io.IOException;
@@ -20,6 +22,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeSet;
 
 /**
@@ -53,13 +56,24 @@ public final class OfflinePromotion implements Closeable {
     if (!source.hasNamespace(namespace)) {
       throw new RefusedException("the source has no copy of tenant " + namespace);
     }
-    boolean isLoading =
-        source.inspect(namespace).filter(holder -> holder.target().baselining()).isPresent();
-    boolean isDeposed = record.role() == SiteRole.FENCED && record.term().primary() == Site.REMOTE;
-    if (!keepsCopy && (isDeposed || isLoading)) {
+    if (keepsCopy || record.role() == SiteRole.PRIMARY) {
+      return;
+    }
+    StandbyCluster.Holder holder = source.inspect(namespace).orElse(null);
+    Optional<String> defect =
+        CopyEligibility.findIncompleteLoad(
+                record, source.getRecords().readState(record.tenant()).mark(), holder)
+            .map(state -> state + ", and lacks the primary's later writes");
+    if (defect.isEmpty() && holder != null) {
+      defect =
+          new CopyEligibility.FileCheck(source, namespace)
+              .findUnreadableTable(new TreeSet<>(holder.tables()))
+              .map(failure -> "may lack rows, because " + failure);
+    }
+    if (defect.isPresent()) {
       throw new RefusedException(
-          "the source's copy of tenant %s is %s, and lacks the primary's later writes; add --keep-copy to promote it as it is"
-              .formatted(namespace, isDeposed ? "fenced" : "being reloaded"));
+          "the source's copy of tenant %s %s; add --keep-copy to promote it as it is"
+              .formatted(namespace, defect.get()));
     }
   }
 

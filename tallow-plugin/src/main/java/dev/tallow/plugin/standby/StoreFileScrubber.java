@@ -1,22 +1,18 @@
 package dev.tallow.plugin.standby;
 
+import dev.tallow.plugin.StoreFileContent;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.concurrent.ThreadLocalRandom;
-import org.apache.hadoop.fs.BlockLocation;
+import java.util.concurrent.TimeUnit;
 import org.apache.hadoop.fs.ChecksumException;
+import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.io.FileLink;
@@ -27,6 +23,7 @@ import org.apache.hadoop.hbase.regionserver.HMobStore;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
+import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.apache.hbase.thirdparty.com.google.common.base.Throwables;
 import org.jspecify.annotations.Nullable;
 
@@ -47,16 +44,19 @@ public final class StoreFileScrubber {
 
   private static final long MIN_BYTES_PER_PROBE = 1 << 20;
 
-  /** At one probe a minute, a region of any size is read within a week. */
-  private static final long MAX_PROBES_PER_CYCLE = 10_000;
+  /** Bounds the time for which a probe occupies an RPC handler. */
+  private static final long MAX_BYTES_PER_PROBE = 512 << 20;
+
+  /** Probes read a region once in this time, at any interval within the limit above. */
+  private static final long PERIOD_MILLIS = TimeUnit.DAYS.toMillis(7);
 
   /** What opening a file counts for. */
   private static final long OPEN_COST_BYTES = 64 << 10;
 
   /** The next block to read. It stays at a failure, so that the next probe repeats that. */
-  private @Nullable String cursorFile;
+  private @Nullable Cursor periodicCursor;
 
-  private long cursorOffset;
+  private long lastProbeTime;
 
   /**
    * A later loss is recorded by a region that opens or closes. It, or its successor, reads that.
@@ -76,8 +76,25 @@ public final class StoreFileScrubber {
     FileStatus getStatus() throws IOException;
   }
 
-  /** Returns the reply to one probe. */
-  synchronized String scrubRegion(HRegion region) throws IOException {
+  /** A block's position. The name's successor takes the place of a file that no longer exists. */
+  private static final class Cursor {
+    String file;
+    long offset;
+
+    /** Whether {@code offset} may lie within a block. */
+    boolean isUnaligned;
+
+    Cursor(String file, long offset) {
+      this.file = file;
+      this.offset = offset;
+    }
+  }
+
+  /**
+   * Returns the reply to one probe. If {@code argument} is a {@link ReadPosition}, the probe reads
+   * from there, and otherwise it continues the periodic pass.
+   */
+  synchronized String scrubRegion(HRegion region, String argument) throws IOException {
     if (!hasReadLossMarker) {
       Optional<String> loss =
           StoreInventory.findRecordedLoss(
@@ -87,46 +104,108 @@ public final class StoreFileScrubber {
       }
       hasReadLossMarker = true;
     }
+    ReadPosition request = ReadPosition.tryParse(argument).orElse(null);
     NavigableMap<String, StoredFile> files = listFiles(region);
-    StoredFile file = null;
+    NavigableMap<String, Long> lengths = new TreeMap<>();
+    Cursor cursor = new Cursor("", 0);
+    boolean isReading = false;
     try {
-      long totalBytes = 0;
-      for (StoredFile listed : files.values()) {
-        file = listed;
-        totalBytes += checkBlocks(listed);
+      for (Map.Entry<String, StoredFile> file : files.entrySet()) {
+        cursor.file = file.getKey();
+        FileStatus status = file.getValue().location().getStatus();
+        StoreFileContent.checkBlocks(file.getValue().store().getFileSystem(), status);
+        lengths.put(file.getKey(), status.getLen());
       }
-      long remainingBytes = Math.max(MIN_BYTES_PER_PROBE, totalBytes / MAX_PROBES_PER_CYCLE);
-      for (String name : orderFromCursor(files)) {
-        if (remainingBytes <= 0) {
-          break;
-        }
-        if (!name.equals(cursorFile)) {
-          cursorFile = name;
-          cursorOffset = 0;
-        }
-        file = Objects.requireNonNull(files.get(name));
-        remainingBytes -= OPEN_COST_BYTES + readBlocks(file, remainingBytes);
-        if (cursorOffset == 0) {
-          cursorFile = Objects.requireNonNullElse(files.higherKey(name), files.firstKey());
-        }
+      isReading = true;
+      if (request != null) {
+        cursor = new Cursor(request.file(), request.offset());
+        readFiles(files, cursor, Math.min(request.byteCount(), MAX_BYTES_PER_PROBE));
+        long remainingBytes = sumLengths(lengths.tailMap(cursor.file)) - cursor.offset;
+        return new ReadPosition(Math.max(0, remainingBytes), cursor.offset, cursor.file).format();
       }
+      long now = EnvironmentEdgeManager.currentTime();
+      long maxBytes =
+          computeProbeBytes(sumLengths(lengths), lastProbeTime == 0 ? 0 : now - lastProbeTime);
+      cursor = periodicCursor == null ? findClockPosition(region, lengths, now) : periodicCursor;
+      periodicCursor = cursor;
+      boolean hasStartedAtFirstFile = cursor.offset == 0 && files.lowerKey(cursor.file) == null;
+      long remainingBytes = readFiles(files, cursor, maxBytes);
+      if (files.ceilingKey(cursor.file) == null) {
+        cursor.file = "";
+        readFiles(files, cursor, hasStartedAtFirstFile ? 0 : remainingBytes);
+      }
+      lastProbeTime = now;
       return "";
     } catch (IOException | RuntimeException e) {
-      return file != null && file.isLive()
-          ? (isDamage(e) ? DAMAGED : UNAVAILABLE) + describeFailure(file.owner().getPath(), e)
-          : "";
+      StoredFile file = files.get(cursor.file);
+      if (file == null || !file.isLive()) {
+        // A requested pass repeats its position, because other files may be unread.
+        return request == null ? "" : request.format();
+      }
+      if (isReading) {
+        periodicCursor = cursor;
+      }
+      return (isDamage(e) ? DAMAGED : UNAVAILABLE) + describeFailure(file.owner().getPath(), e);
     }
   }
 
-  /** A region that reopens often would otherwise only ever read its first file. */
-  private List<String> orderFromCursor(NavigableMap<String, StoredFile> files) {
-    List<String> names = new ArrayList<>(files.keySet());
-    int startIndex =
-        cursorFile == null
-            ? ThreadLocalRandom.current().nextInt(names.size() + 1)
-            : files.headMap(cursorFile).size();
-    Collections.rotate(names, -startIndex);
-    return names;
+  /** Returns the share of {@code totalBytes} that {@code elapsedMillis} has of the period. */
+  static long computeProbeBytes(long totalBytes, long elapsedMillis) {
+    long share = (long) Math.ceil((double) totalBytes * elapsedMillis / PERIOD_MILLIS);
+    return Math.min(MAX_BYTES_PER_PROBE, Math.max(MIN_BYTES_PER_PROBE, share));
+  }
+
+  private static long sumLengths(Map<String, Long> lengths) {
+    return lengths.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  /**
+   * Returns where a pass that never stopped would be at {@code now}. A region loses its cursor when
+   * it closes, and one that reopens often would otherwise never read the end of a large file.
+   */
+  private static Cursor findClockPosition(
+      HRegion region, NavigableMap<String, Long> lengths, long now) {
+    long phase =
+        Math.floorMod(now + region.getRegionInfo().getEncodedName().hashCode(), PERIOD_MILLIS);
+    long offset = (long) ((double) sumLengths(lengths) * phase / PERIOD_MILLIS);
+    for (Map.Entry<String, Long> file : lengths.entrySet()) {
+      if (offset < file.getValue()) {
+        Cursor cursor = new Cursor(file.getKey(), offset);
+        cursor.isUnaligned = true;
+        return cursor;
+      }
+      offset -= file.getValue();
+    }
+    return new Cursor("", 0);
+  }
+
+  /**
+   * Advances {@code cursor} by about {@code maxBytes}, or beyond the last file. Returns the unused
+   * part of {@code maxBytes}.
+   */
+  private static long readFiles(
+      NavigableMap<String, StoredFile> files, Cursor cursor, long maxBytes) throws IOException {
+    long remainingBytes = maxBytes;
+    if (!files.containsKey(cursor.file)) {
+      cursor.offset = 0;
+    }
+    for (Map.Entry<String, StoredFile> file : files.tailMap(cursor.file).entrySet()) {
+      if (remainingBytes <= 0) {
+        break;
+      }
+      cursor.file = file.getKey();
+      cursor.isUnaligned &= cursor.offset > 0;
+      remainingBytes -=
+          OPEN_COST_BYTES
+              + (cursor.isUnaligned
+                  ? readBytes(file.getValue(), cursor, remainingBytes)
+                  : readBlocks(file.getValue(), cursor, remainingBytes));
+      if (cursor.offset == 0) {
+        // Sorts after this name and before every other file's.
+        cursor.file += "!";
+      }
+    }
+    return remainingBytes;
   }
 
   private static NavigableMap<String, StoredFile> listFiles(HRegion region) throws IOException {
@@ -173,40 +252,22 @@ public final class StoreFileScrubber {
     return status == null ? fileSystem.getFileStatus(file.getPath()) : status;
   }
 
-  /** Throws unless each HDFS block of {@code file} has an intact replica. Returns its length. */
-  private static long checkBlocks(StoredFile file) throws IOException {
-    FileStatus status = file.location().getStatus();
-    BlockLocation[] blocks =
-        status instanceof LocatedFileStatus located && located.getBlockLocations() != null
-            ? located.getBlockLocations()
-            : file.store().getFileSystem().getFileBlockLocations(status, 0, status.getLen());
-    for (BlockLocation block : blocks) {
-      if (block.isCorrupt()) {
-        throw new ChecksumException("every replica of a block is corrupt", block.getOffset());
-      }
-      if (block.getHosts().length == 0) {
-        throw new IOException("no DataNode has the block at offset " + block.getOffset());
-      }
-    }
-    return status.getLen();
-  }
-
   /**
    * Advances the cursor by about {@code maxBytes}, and returns the bytes that were read. The offset
    * returns to zero at the file's end. A new reader bypasses the block cache and open descriptors.
    */
-  private long readBlocks(StoredFile file, long maxBytes) throws IOException {
-    long startOffset = cursorOffset;
+  private static long readBlocks(StoredFile file, Cursor cursor, long maxBytes) throws IOException {
     try (HFile.Reader reader =
         HFile.createReader(
             file.store().getFileSystem(),
             file.location().getStatus().getPath(),
             file.store().getReadOnlyConfiguration())) {
+      long startOffset = cursor.offset;
       long endOffset = reader.getTrailer().getLoadOnOpenDataOffset();
-      while (cursorOffset < endOffset && cursorOffset - startOffset < maxBytes) {
+      while (cursor.offset < endOffset && cursor.offset - startOffset < maxBytes) {
         HFileBlock block =
             reader.readBlock(
-                cursorOffset,
+                cursor.offset,
                 /* onDiskBlockSize= */ -1,
                 /* cacheBlock= */ false,
                 /* pread= */ true,
@@ -214,28 +275,47 @@ public final class StoreFileScrubber {
                 /* updateCacheMetrics= */ false,
                 /* expectedBlockType= */ null,
                 /* expectedDataBlockEncoding= */ null);
-        cursorOffset += block.getOnDiskSizeWithHeader();
+        cursor.offset += block.getOnDiskSizeWithHeader();
         block.release();
       }
-      long byteCount = cursorOffset - startOffset;
-      if (cursorOffset >= endOffset) {
-        cursorOffset = 0;
+      long byteCount = cursor.offset - startOffset;
+      if (cursor.offset >= endOffset) {
+        cursor.offset = 0;
       }
       return byteCount;
     }
   }
 
+  /** As {@link #readBlocks}, from any offset. HDFS verifies its checksums. */
+  private static long readBytes(StoredFile file, Cursor cursor, long maxBytes) throws IOException {
+    FileStatus status = file.location().getStatus();
+    long startOffset = cursor.offset;
+    long endOffset = Math.min(status.getLen(), startOffset + maxBytes);
+    byte[] buffer = new byte[(int) MIN_BYTES_PER_PROBE];
+    try (FSDataInputStream input = file.store().getFileSystem().open(status.getPath())) {
+      while (cursor.offset < endOffset) {
+        int length = (int) Math.min(buffer.length, endOffset - cursor.offset);
+        input.readFully(cursor.offset, buffer, 0, length);
+        cursor.offset += length;
+      }
+    }
+    if (cursor.offset >= status.getLen()) {
+      cursor.offset = 0;
+    }
+    return Math.max(0, endOffset - startOffset);
+  }
+
   /**
    * HBase reports malformed content with unchecked exceptions, and HDFS its outages with others.
    */
-  static boolean isDamage(Exception failure) {
+  public static boolean isDamage(Exception failure) {
     Throwable cause = Throwables.getRootCause(failure);
     return cause instanceof FileNotFoundException
         || cause instanceof ChecksumException
         || cause instanceof RuntimeException;
   }
 
-  static String describeFailure(Path file, Exception failure) {
+  public static String describeFailure(Path file, Exception failure) {
     return "store file %s: %.500s".formatted(file, Throwables.getRootCause(failure));
   }
 }

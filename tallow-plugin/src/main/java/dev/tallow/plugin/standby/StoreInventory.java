@@ -201,6 +201,14 @@ public final class StoreInventory {
         : Optional.of("table directory %s was deleted".formatted(tableDirectory));
   }
 
+  /** Lists the paths of the listed files that exist. */
+  public List<Path> listPaths() throws IOException {
+    return readFiles().keySet().stream()
+        .filter(listStoredFiles()::containsKey)
+        .map(this::getPath)
+        .toList();
+  }
+
   private Map<String, FileStatus> listStoredFiles() throws IOException {
     Map<String, FileStatus> files = new HashMap<>();
     if (fileSystem.exists(storeDirectory)) {

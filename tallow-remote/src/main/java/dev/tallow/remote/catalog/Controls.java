@@ -128,6 +128,20 @@ public record Controls(
     return divergences.stream().filter(range -> range.to() == Long.MAX_VALUE).findAny();
   }
 
+  /** Returns the divergence that contains {@code cut}, if a failback has begun to end it. */
+  public Optional<Divergence> findClosedDivergence(long cut) {
+    return divergences.stream()
+        .filter(range -> range.to() != Long.MAX_VALUE && range.contains(cut))
+        .findAny();
+  }
+
+  /**
+   * Returns the time up to which this id's content at {@code cut} has every write of the tenant.
+   */
+  public long limitToHistory(long cut) {
+    return findClosedDivergence(cut).map(Divergence::from).orElse(cut);
+  }
+
   /** Throws {@link RefusedException} if the tenant is on hold. */
   public void requireNoHold(TenantId tenant, String action) {
     if (hold != null) {

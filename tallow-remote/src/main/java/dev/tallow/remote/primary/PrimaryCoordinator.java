@@ -227,7 +227,10 @@ public record PrimaryCoordinator(
       throws IOException {
     PrimaryRecord record = state.controls().getPrimary();
     long termId = termIds.getAsLong();
-    boolean isFollowing = state.standby().phase() == StandbyState.Phase.FOLLOWING;
+    // A table that a scrub has condemned leaves no sync point, and its load may take hours.
+    boolean isFollowing =
+        state.standby().phase() == StandbyState.Phase.FOLLOWING
+            && !state.standby().replica().staleTables().containsValue(0L);
     if (!isFollowing || clock.millis() > record.drainDeadline()) {
       String cause = isFollowing ? "it timed out" : "the standby needs a new baseline";
       return cancelSwitchover(record, cause);

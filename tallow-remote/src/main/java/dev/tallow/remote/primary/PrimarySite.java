@@ -33,6 +33,12 @@ public interface PrimarySite {
   State readState(TenantId tenant) throws IOException;
 
   /**
+   * Returns whether the files of the site's standby are readable. Otherwise it has the damaged
+   * tables loaded again, or throws if a table cannot be read for now.
+   */
+  boolean verifyStandby(TenantId tenant) throws IOException;
+
+  /**
    * Gives the site's copy the attributes and quotas of a primary, unless the catalog no longer has
    * {@code record}. The copy stays read-only. Returns the standby's epoch under which it did that.
    */

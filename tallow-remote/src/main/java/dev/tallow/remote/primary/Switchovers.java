@@ -260,6 +260,14 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
       return Outcome.ofWait(preparation.get());
     }
     flusher.flushTables(request.target());
+    try {
+      if (!coordinator.sites().apply(request.target()).verifyStandby(catalog.getTenant())) {
+        return Outcome.ofWait("a damaged table of the standby is loaded again");
+      }
+    } catch (IOException e) {
+      recordError(Failures.describeFailure(e));
+      throw e;
+    }
     flusher.flushTables(request.target().getOther());
     catalog.commit(
         update -> {

@@ -19,6 +19,7 @@ import dev.tallow.remote.catalog.CatalogUpdate;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Damage;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.standby.CopyEligibility;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.util.List;
@@ -39,6 +40,7 @@ public final class TermChanges {
           "the standby of tenant %s does not follow its log; run 'tallow status %1$s'"
               .formatted(tenant.name()));
     }
+    CopyEligibility.checkHistory(tenant, state);
   }
 
   /** Returns the message of {@link #checkSwitchover}'s refusal. */

@@ -1,6 +1,7 @@
 package dev.tallow.remote.standby;
 
 import dev.tallow.common.config.StandbySettings;
+import dev.tallow.common.model.Drain;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.work.Failures;
 import dev.tallow.remote.catalog.StandbyState;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the tables of one copy that have an unreadable file, and has them loaded again. Scrubs run
- * beside the applier, and only the applier's thread changes the catalog.
+ * beside the applier, which a condemnation stops by revoking its epoch.
  *
  * <p>A damaged file condemns its table at once. A file that is only unavailable does so after
  * {@code standby.unavailable-timeout}, because an outage of DataNodes would otherwise reload every
@@ -39,19 +40,28 @@ final class CopyScrubber {
   /** The outcome of a table's last scrub, and the time of the first one with that kind. */
   private record Failure(Kind kind, String message, long firstTime) {}
 
+  @FunctionalInterface
+  private interface TableProbe {
+    Optional<UnreadableFile> findUnreadableFile(String table) throws IOException;
+  }
+
   CopyScrubber(StandbyContext context) {
     this.context = context;
   }
 
   /** Returns whether each table that counts for the sync point was readable. Thread-safe. */
   boolean scrubTables(StandbyState standby) {
+    return scrubTables(standby, this::probeTable);
+  }
+
+  private boolean scrubTables(StandbyState standby, TableProbe probe) {
     List<String> tables = listTables(standby);
     failuresByTable.keySet().retainAll(Set.copyOf(tables));
-    tables.forEach(this::scrubTable);
+    tables.forEach(table -> scrubTable(table, probe));
     return failuresByTable.isEmpty();
   }
 
-  private static List<String> listTables(StandbyState standby) {
+  static List<String> listTables(StandbyState standby) {
     return standby.isFinal()
             || standby.watermark() == 0
             || standby.hasJob(StandbyState.Activity.SWAP)
@@ -62,10 +72,13 @@ final class CopyScrubber {
             .toList();
   }
 
-  private void scrubTable(String table) {
+  private Optional<UnreadableFile> probeTable(String table) throws IOException {
+    return context.cluster().scrubTable(context.catalog().getTenant().name(), table);
+  }
+
+  private void scrubTable(String table, TableProbe probe) {
     try {
-      Optional<UnreadableFile> file =
-          context.cluster().scrubTable(context.catalog().getTenant().name(), table);
+      Optional<UnreadableFile> file = probe.findUnreadableFile(table);
       if (file.isEmpty()) {
         failuresByTable.remove(table);
       } else {
@@ -96,8 +109,11 @@ final class CopyScrubber {
   }
 
   private static String describeFailure(Map.Entry<String, Failure> entry) {
-    return "standby table %s cannot be read: %s"
-        .formatted(entry.getKey(), entry.getValue().message());
+    return describeTable(entry.getKey(), entry.getValue().message());
+  }
+
+  static String describeTable(String table, String failure) {
+    return "standby table %s cannot be read: %s".formatted(table, failure);
   }
 
   /**
@@ -105,7 +121,13 @@ final class CopyScrubber {
    * cannot be read for now.
    */
   boolean verifyReadable(StandbyState standby) throws IOException {
-    scrubTables(standby);
+    Drain drain = standby.drain();
+    // A drain began with the complete check, and has stopped the clients since.
+    boolean isDraining =
+        standby.promotionRequested() && drain != null && !drain.equals(Drain.REQUESTED);
+    var check =
+        new CopyEligibility.FileCheck(context.cluster(), context.catalog().getTenant().name());
+    scrubTables(standby, isDraining ? this::probeTable : check::readTable);
     if (maybeCondemnTables(standby)) {
       return false;
     }
@@ -124,7 +146,7 @@ final class CopyScrubber {
         failuresByTable.remove(table);
       } else if (isPermanent(failuresByTable.get(table))) {
         // The applier may have replaced the table since that scrub.
-        scrubTable(table);
+        scrubTable(table, this::probeTable);
         Failure failure = failuresByTable.get(table);
         if (failure != null && isPermanent(failure)) {
           condemnTable(Map.entry(table, failure));

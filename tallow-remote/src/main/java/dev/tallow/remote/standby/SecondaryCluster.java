@@ -41,6 +41,11 @@ public record SecondaryCluster(
   }
 
   @Override
+  public TableRead readTable(String namespace, String table, long maxBytes) throws IOException {
+    return selectCluster().readTable(namespace, table, maxBytes);
+  }
+
+  @Override
   public void publishFence(String namespace) throws IOException {
     selectCluster().publishFence(namespace);
   }

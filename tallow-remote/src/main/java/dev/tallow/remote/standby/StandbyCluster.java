@@ -22,6 +22,25 @@ public interface StandbyCluster {
   Optional<UnreadableFile> scrubTable(String namespace, String table) throws IOException;
 
   /**
+   * As {@link #scrubTable}, and also reads every block if the table is enabled and has at most
+   * {@code maxBytes}. Of a larger one, it finds the corrupt blocks that HDFS or a scrub has seen.
+   */
+  default TableRead readTable(String namespace, String table, long maxBytes) throws IOException {
+    return new TableRead(scrubTable(namespace, table).orElse(null), 0);
+  }
+
+  /**
+   * The result of {@link #readTable}.
+   *
+   * @param byteCount the table's size if all its blocks were to be read, and zero otherwise
+   */
+  record TableRead(@Nullable UnreadableFile unreadableFile, long byteCount) {
+    public Optional<UnreadableFile> findUnreadableFile() {
+      return Optional.ofNullable(unreadableFile);
+    }
+  }
+
+  /**
    * Makes the cluster enforce the fence that {@link #inspect} reads, after a write that timed out.
    */
   void publishFence(String namespace) throws IOException;

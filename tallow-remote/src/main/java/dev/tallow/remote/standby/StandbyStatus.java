@@ -16,7 +16,10 @@ import java.util.Objects;
 public record StandbyStatus(long syncPoint, long retainedBytes) {
   public static StandbyStatus compute(CatalogState catalog) {
     return new StandbyStatus(
-        catalog.standby().replica().limitSyncPoint(computeAppliedTime(catalog)),
+        catalog
+            .controls()
+            .limitToHistory(
+                catalog.standby().replica().limitSyncPoint(computeAppliedTime(catalog))),
         catalog.listSegments(catalog.standby().getRetainedFrom(), Long.MAX_VALUE).stream()
             .mapToLong(Segment::getStoredBytes)
             .sum());

@@ -276,6 +276,9 @@ class DrainedPromotionTest {
           StandbyReplica.class,
           (proxy, method, unused) -> method.getName().equals("listTables") ? Set.of(TABLE) : null);
     }
+    if (name.equals("readTable")) {
+      return new StandbyCluster.TableRead(null, 0);
+    }
     if (name.equals("scrubTable")) {
       return Optional.empty();
     }

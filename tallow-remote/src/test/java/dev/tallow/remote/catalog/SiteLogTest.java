@@ -59,6 +59,7 @@ class SiteLogTest {
     String text;
     long barrierTime;
     boolean isDown;
+    boolean isDamaged;
     Runnable onRecord = () -> {};
 
     @Override
@@ -67,6 +68,11 @@ class SiteLogTest {
         throw new IOException("it is down");
       }
       return new State(text, 1, true, 0, Long.MAX_VALUE, Set.of());
+    }
+
+    @Override
+    public boolean verifyStandby(TenantId tenant) {
+      return !isDamaged;
     }
 
     @Override
@@ -118,6 +124,18 @@ class SiteLogTest {
     assertThat(readRecord().phase()).isEqualTo(PrimaryRecord.Phase.ACTIVE);
 
     reportIdle(Site.SOURCE);
+
+    assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.FENCED);
+  }
+
+  @Test
+  void drainStartsOnlyOnceTheTargetsFilesAreReadable() throws IOException {
+    sites.get(Site.REMOTE).isDamaged = true;
+    startDrain();
+    assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.PRIMARY);
+
+    sites.get(Site.REMOTE).isDamaged = false;
+    runSteps();
 
     assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.FENCED);
   }

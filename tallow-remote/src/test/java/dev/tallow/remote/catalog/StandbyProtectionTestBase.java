@@ -50,6 +50,7 @@ abstract class StandbyProtectionTestBase {
   boolean promoted;
   SiteRole role;
   String writeFailure;
+  StandbyCluster.UnreadableFile unreadableFile;
 
   @BeforeEach
   void createCopy(@TempDir Path directory) throws IOException {
@@ -134,20 +135,23 @@ abstract class StandbyProtectionTestBase {
   }
 
   void runApplierOnce(TenantCatalog catalog) throws IOException, InterruptedException {
-    StandbyContext context =
-        new StandbyContext(
-            catalog,
-            fixture.storage,
-            createCluster(),
-            () -> new Settings(Map.of()),
-            fixture.clock,
-            RepositoryFixture.ONLY_SERVER,
-            Runnable::run,
-            Runnable::run,
-            new RecentFrames());
-    try (StandbyApplier applier = new StandbyApplier(new JobWorker(context), StepQueue.NONE)) {
+    try (StandbyApplier applier =
+        new StandbyApplier(new JobWorker(createContext(catalog)), StepQueue.NONE)) {
       applier.runOnce();
     }
+  }
+
+  StandbyContext createContext(TenantCatalog catalog) {
+    return new StandbyContext(
+        catalog,
+        fixture.storage,
+        createCluster(),
+        () -> new Settings(Map.of()),
+        fixture.clock,
+        RepositoryFixture.ONLY_SERVER,
+        Runnable::run,
+        Runnable::run,
+        new RecentFrames());
   }
 
   private StandbyCluster createCluster() {
@@ -169,8 +173,10 @@ abstract class StandbyProtectionTestBase {
               case "claim" -> claimReplica((long) arguments[1]);
               case "unfreezeCopy", "publishFence" -> replicaCalls.add(method.getName());
               case "openJob" -> createJobRecords();
-              case "mapTables" -> InvocationHandler.invokeDefault(proxy, method, arguments);
-              case "scrubTable", "findAgentLoads" -> Optional.empty();
+              case "mapTables", "readTable" ->
+                  InvocationHandler.invokeDefault(proxy, method, arguments);
+              case "scrubTable" -> Optional.ofNullable(unreadableFile);
+              case "findAgentLoads" -> Optional.empty();
               default -> throw new UnsupportedOperationException(method.getName());
             });
   }

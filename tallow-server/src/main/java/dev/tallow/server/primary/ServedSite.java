@@ -11,6 +11,7 @@ import dev.tallow.common.primary.Term;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.primary.PrimarySite;
 import dev.tallow.remote.standby.CopyActivation;
+import dev.tallow.remote.standby.CopyEligibility;
 import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.server.standby.SiteClusters;
 import java.io.IOException;
@@ -63,6 +64,11 @@ final class ServedSite implements PrimarySite {
       prepareActivation(tenant, record);
     }
     clusters.getStandby(site).getRecords().applyRecord(tenant, expected, text);
+  }
+
+  @Override
+  public boolean verifyStandby(TenantId tenant) throws IOException {
+    return CopyEligibility.verifyReadable(context);
   }
 
   @Override

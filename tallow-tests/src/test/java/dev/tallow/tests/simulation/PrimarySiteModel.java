@@ -215,6 +215,11 @@ final class PrimarySiteModel {
   /** Returns the site as {@code process} reaches it. */
   PrimarySite connect(SimulatedProcess process) {
     return new PrimarySite() {
+      @Override
+      public boolean verifyStandby(TenantId tenant) {
+        return true;
+      }
+
       private void beginCall() throws IOException {
         process.injectFault();
         simulation.checks.checkCall(process, site);

@@ -44,6 +44,11 @@ final class FailingCluster implements StandbyCluster {
   }
 
   @Override
+  public TableRead readTable(String namespace, String table, long maxBytes) throws IOException {
+    return delegate.readTable(namespace, table, maxBytes);
+  }
+
+  @Override
   public void unfreezeCopy(TenantId tenant, long epoch) throws IOException {
     delegate.unfreezeCopy(tenant, epoch);
   }

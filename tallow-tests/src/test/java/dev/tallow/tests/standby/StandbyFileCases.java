@@ -48,6 +48,7 @@ import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,14 +83,7 @@ interface StandbyFileCases {
     switch (damage) {
       case "deleted" -> getFileSystem().delete(file, false);
       case "truncated" -> getFileSystem().create(file, true).close();
-      default -> {
-        for (File replica : listReplicas(file)) {
-          try (RandomAccessFile content = new RandomAccessFile(replica, "rw")) {
-            content.seek(2_550_000);
-            content.writeLong(-1);
-          }
-        }
-      }
+      default -> corruptReplicas(file, 2_550_000);
     }
     scrubCopy(tenant, 4);
 
@@ -99,6 +93,51 @@ interface StandbyFileCases {
     tenant.applyAndCompare();
     scrubCopy(tenant, 1);
     assertThat(tenant.getState().error()).isNull();
+  }
+
+  /** No scrub has run, so HDFS knows nothing of the damage. The file needs two probes. */
+  @Test
+  default void promotionReadsEveryBlockOfASmallCopy() throws Exception {
+    ScriptedTenant tenant = createTenant("file_unread");
+    for (int index = 0; index < 200; index++) {
+      tenant.logValue("v" + index, "d:q", 1, new byte[100_000]);
+    }
+    tenant.applyAndCompare();
+    Path file = flushStoreFile(tenant);
+    long length = getFileSystem().getFileStatus(file).getLen();
+    try (HBaseStandby cluster = new HBaseStandby(openSite())) {
+      assertThat(cluster.readTable("file_unread", "t", 2 * length).byteCount())
+          .isBetween(length, length + 10_000);
+      assertThat(cluster.readTable("file_unread", "t", length - 1).byteCount()).isZero();
+    }
+    corruptReplicas(file, 19_050_000);
+
+    StandbyControl.requestPromotion(tenant.catalog);
+    // The reader that reports the block to the NameNode gets an error like that of an outage.
+    assertThatThrownBy(tenant::runApplier).hasMessageContaining("cannot be read");
+    tenant.advanceClock(Duration.ofMinutes(1));
+    tenant.runApplier();
+
+    assertThat(tenant.listEventTypes()).containsExactly("standby_data_loss", "standby_promoted");
+    assertThat(tenant.scanStandby()).hasSize(201);
+  }
+
+  @Test
+  default void corruptBlockThatHdfsKnowsIsFoundInADisabledTable() throws Exception {
+    ScriptedTenant tenant = createTenant("file_reported");
+    Path file = flushStoreFile(tenant);
+    tenant.logOperation(new Operation.SetTableEnabled(ScriptedTenant.TABLE, false));
+    tenant.sealSegment();
+    tenant.runApplier();
+    try (HBaseStandby cluster = new HBaseStandby(openSite())) {
+      assertThat(cluster.scrubTable("file_reported", "t")).isEmpty();
+
+      var client = ((DistributedFileSystem) getFileSystem()).getClient();
+      client.reportBadBlocks(
+          new LocatedBlock[] {client.getLocatedBlocks(file.toUri().getPath(), 0).get(0)});
+
+      assertThat(cluster.scrubTable("file_reported", "t").orElseThrow().isDamaged()).isTrue();
+    }
   }
 
   @Test
@@ -394,6 +433,15 @@ interface StandbyFileCases {
         .max(Comparator.comparingLong(FileStatus::getLen))
         .orElseThrow()
         .getPath();
+  }
+
+  private void corruptReplicas(Path file, long offset) throws IOException {
+    for (File replica : listReplicas(file)) {
+      try (RandomAccessFile content = new RandomAccessFile(replica, "rw")) {
+        content.seek(offset);
+        content.writeLong(-1);
+      }
+    }
   }
 
   /** Lists the local files in which the remote DataNodes store the only block of {@code file}. */
