@@ -1,5 +1,6 @@
 package dev.tallow.hbase.store;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
@@ -9,9 +10,16 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionService;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -30,7 +38,8 @@ import org.slf4j.LoggerFactory;
  * more, and Hadoop's client remembers a failure only within one stream.
  *
  * <p>A slow call has the recently used DataNodes pinged. One that does not answer while another
- * does is <em>suspect</em> until it answers. A wrong suspicion costs a repeated call. Thread-safe.
+ * does is <em>suspect</em> until it answers. A wrong suspicion costs a repeated call; {@link
+ * FileUnderConstruction} keeps it from costing redundancy. Thread-safe.
  */
 public final class DataNodeMonitor {
   public static final DataNodeMonitor PROCESS = new DataNodeMonitor(DataNodeMonitor::pingNode);
@@ -39,6 +48,12 @@ public final class DataNodeMonitor {
   private static final long SLOW_CALL_MILLIS = 500;
   private static final long PING_TIMEOUT_MILLIS = 1_000;
   private static final long POLL_INTERVAL_MILLIS = 100;
+
+  /**
+   * In an overloaded process every ping is slow. So a DataNode also gets this multiple of the time
+   * that the slowest answer has taken.
+   */
+  private static final int PING_LATENCY_FACTOR = 4;
 
   /** The last attempt is awaited, so that changing suspicions cannot starve a call. */
   private static final int MAX_ATTEMPT_COUNT = 3;
@@ -54,6 +69,9 @@ public final class DataNodeMonitor {
   private final Cache<String, Target> suspects =
       CacheBuilder.newBuilder().expireAfterWrite(Duration.ofSeconds(630)).build();
 
+  /** The addresses of the suspects that Hadoop's client has removed from a write's pipeline. */
+  private final Set<String> failedAddresses = ConcurrentHashMap.newKeySet();
+
   private final AtomicLong suspicionCount = new AtomicLong();
   private final AtomicBoolean checking = new AtomicBoolean();
 
@@ -65,9 +83,16 @@ public final class DataNodeMonitor {
     boolean pingNode(Target target);
   }
 
+  interface Attempt<T> extends Callable<T> {
+    /** Whether a new suspect may be what delays this attempt. */
+    default boolean mayUseSuspect() {
+      return true;
+    }
+  }
+
   /** Prepares one attempt of a call, on the caller's thread. */
   interface AttemptFactory<T> {
-    Callable<T> createAttempt(boolean isRepetition) throws IOException;
+    Attempt<T> createAttempt(boolean isRepetition) throws IOException;
   }
 
   DataNodeMonitor(Pinger pinger) {
@@ -85,6 +110,17 @@ public final class DataNodeMonitor {
     return suspects.getIfPresent(node.getXferAddr()) != null;
   }
 
+  /** Confirms a suspicion: the node has also failed in a pipeline, by Hadoop's own timeouts. */
+  void recordFailedWrite(DatanodeInfo node) {
+    if (isSuspect(node)) {
+      failedAddresses.add(node.getXferAddr());
+    }
+  }
+
+  boolean hasFailedWrite(DatanodeInfo suspect) {
+    return failedAddresses.contains(suspect.getXferAddr());
+  }
+
   List<DatanodeInfo> listSuspects() {
     // A stream of the view has a fixed size, and fails if a suspect is added or removed meanwhile.
     return List.copyOf(suspects.asMap().values()).stream().map(Target::node).toList();
@@ -96,17 +132,21 @@ public final class DataNodeMonitor {
   }
 
   /**
-   * Runs an attempt on another thread. If it is slow and a DataNode has become suspect since it
-   * began, it is interrupted and replaced. An abandoned attempt may still take effect.
+   * Runs an attempt on another thread. If it is slow and a DataNode that it may use has become
+   * suspect since it began, it is interrupted and replaced. An abandoned attempt may still take
+   * effect.
    */
   <T> T callWithFailover(AttemptFactory<T> factory) throws IOException {
     for (int attemptCount = 1; ; attemptCount++) {
       long initialCount = suspicionCount.get();
-      Future<T> attempt = executor.submit(factory.createAttempt(attemptCount > 1));
+      Attempt<T> call = factory.createAttempt(attemptCount > 1);
+      Future<T> attempt = executor.submit(call);
       try {
         boolean done = IoFutures.waitForCompletion(attempt, SLOW_CALL_MILLIS);
         while (!done
-            && (suspicionCount.get() == initialCount || attemptCount == MAX_ATTEMPT_COUNT)) {
+            && (suspicionCount.get() == initialCount
+                || !call.mayUseSuspect()
+                || attemptCount == MAX_ATTEMPT_COUNT)) {
           checkRecentNodes();
           done = IoFutures.waitForCompletion(attempt, POLL_INTERVAL_MILLIS);
         }
@@ -139,17 +179,30 @@ public final class DataNodeMonitor {
   private void findSuspects(Collection<Target> candidates)
       throws InterruptedException, ExecutionException {
     List<Target> targets = candidates.stream().filter(each -> !isSuspect(each.node())).toList();
-    List<Future<Boolean>> pings =
-        executor.invokeAll(
-            targets.stream().<Callable<Boolean>>map(each -> () -> pinger.pingNode(each)).toList(),
-            PING_TIMEOUT_MILLIS,
-            TimeUnit.MILLISECONDS);
+    CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
+    Map<Future<Boolean>, Target> pendingPings = new HashMap<>();
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    targets.forEach(
+        each -> pendingPings.put(completions.submit(() -> pinger.pingNode(each)), each));
     List<Target> silent = new ArrayList<>();
-    for (int index = 0; index < targets.size(); index++) {
-      if (pings.get(index).isCancelled() || !pings.get(index).get()) {
-        silent.add(targets.get(index));
+    long timeoutMillis = PING_TIMEOUT_MILLIS;
+    while (!pendingPings.isEmpty()) {
+      Future<Boolean> ping =
+          completions.poll(
+              timeoutMillis - stopwatch.elapsed(TimeUnit.MILLISECONDS), TimeUnit.MILLISECONDS);
+      if (ping == null) {
+        break;
+      }
+      Target target = Objects.requireNonNull(pendingPings.remove(ping));
+      if (ping.get()) {
+        timeoutMillis =
+            Math.max(timeoutMillis, PING_LATENCY_FACTOR * stopwatch.elapsed(TimeUnit.MILLISECONDS));
+      } else {
+        silent.add(target);
       }
     }
+    pendingPings.keySet().forEach(ping -> ping.cancel(true));
+    silent.addAll(pendingPings.values());
     // If none answers, the fault is in this process or its network.
     if (silent.size() < targets.size()) {
       silent.forEach(this::addSuspect);
@@ -158,6 +211,7 @@ public final class DataNodeMonitor {
 
   private void addSuspect(Target target) {
     LOG.warn("DataNode {} does not answer; reads and writes avoid it", target.node());
+    failedAddresses.remove(target.node().getXferAddr());
     suspects.put(target.node().getXferAddr(), target);
     suspicionCount.incrementAndGet();
     executor.execute(() -> waitForAnswer(target));

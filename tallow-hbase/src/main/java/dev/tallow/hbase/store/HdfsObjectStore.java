@@ -11,6 +11,7 @@ import dev.tallow.common.store.UnreadableObjectException;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -22,13 +23,16 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.crypto.CryptoOutputStream;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
+import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.permission.FsPermission;
+import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.io.IOUtils;
@@ -46,12 +50,13 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
   /** The spool holds every tenant's cells unencrypted, and by default all users may read a file. */
   private static final FsPermission PERMISSION = FsPermission.valueOf("-rw-rw----");
 
-  /** Has a thread for each running {@link #createAfter}; idle threads exit. */
+  /** Has a thread for each running {@link #createAfter} or abandonment; idle threads exit. */
   private static final Executor STAGING_EXECUTOR =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("hdfs-staging-%d").build());
 
   private final DistributedFileSystem fileSystem;
+  private final SuspectAvoidance avoidance;
   private final Path root;
   private final DataNodeMonitor monitor = DataNodeMonitor.PROCESS;
   private final AtomicLong suspicionCount = new AtomicLong();
@@ -68,7 +73,8 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
 
   HdfsObjectStore(URI uri, Configuration siteConfiguration) throws IOException {
     Configuration configuration = HdfsClients.deriveStoreConfiguration(siteConfiguration);
-    fileSystem = (DistributedFileSystem) HdfsClients.createFileSystem(uri, configuration);
+    fileSystem = (DistributedFileSystem) FileSystem.newInstance(uri, configuration);
+    avoidance = SuspectAvoidance.install(fileSystem.getClient(), configuration);
     root = fileSystem.makeQualified(new Path(uri));
   }
 
@@ -132,17 +138,44 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
 
   /** A repetition creates another inode, so the abandoned attempt cannot change its file. */
   private void writeFile(Path path, byte[] content, EnumSet<CreateFlag> flags) throws IOException {
-    monitor.callWithFailover(
-        isRepetition -> {
-          if (isRepetition) {
-            fileSystem.delete(path, false);
-          }
-          FSDataOutputStream output = createFile(path, content.length, flags);
-          return () -> {
-            writeAndClose(output, content);
-            return path;
-          };
-        });
+    AtomicLong lastFileId = new AtomicLong();
+    try {
+      monitor.callWithFailover(
+          isRepetition -> {
+            if (isRepetition) {
+              avoidance.abandonWrite(lastFileId.get());
+              fileSystem.delete(path, false);
+            }
+            FSDataOutputStream output = createFile(path, content.length, flags);
+            long fileId = getFileId(output);
+            lastFileId.set(fileId);
+            return new DataNodeMonitor.Attempt<Path>() {
+              @Override
+              public Path call() throws IOException {
+                writeAndClose(output, content);
+                return path;
+              }
+
+              @Override
+              public boolean mayUseSuspect() {
+                return avoidance.hasAvoidableSuspect(fileId);
+              }
+            };
+          });
+    } catch (IOException | RuntimeException e) {
+      // The caller may be interrupted, or the NameNode unreachable.
+      STAGING_EXECUTOR.execute(() -> avoidance.abandonWrite(lastFileId.get()));
+      throw e;
+    }
+  }
+
+  /** Returns zero, which is no inode's id, for a stream that is not HDFS's own. */
+  private static long getFileId(FSDataOutputStream output) {
+    OutputStream stream = output.getWrappedStream();
+    if (stream instanceof CryptoOutputStream encrypted) {
+      stream = encrypted.getWrappedStream();
+    }
+    return stream instanceof DFSOutputStream hdfsStream ? hdfsStream.getFileId() : 0;
   }
 
   private static void writeAndClose(FSDataOutputStream output, byte[] content) throws IOException {

@@ -1,5 +1,8 @@
 package dev.tallow.hbase.store;
 
+import com.google.common.base.Throwables;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.reflect.Reflection;
 import java.io.Closeable;
 import java.io.IOException;
@@ -7,28 +10,42 @@ import java.lang.reflect.Field;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
 import org.apache.hadoop.ipc.RPC;
-import org.apache.hadoop.ipc.RemoteException;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Intercepts an HDFS client's calls to the NameNode, so that its new blocks exclude the suspects of
- * {@link DataNodeMonitor}, and its reads try them last.
+ * {@link DataNodeMonitor} where {@link FileUnderConstruction} permits that, and its reads try them
+ * last.
  */
 public final class SuspectAvoidance implements InvocationHandler, Closeable {
   /** The position of {@code excludeNodes} in {@link ClientProtocol#addBlock}. */
   private static final int EXCLUDED_NODES_INDEX = 3;
+
+  /** The position of {@code fileId} in {@link ClientProtocol#addBlock}. */
+  private static final int FILE_ID_INDEX = 4;
+
+  /**
+   * By inode id, until all their bytes are acknowledged. A file that expires here, because its
+   * writer has failed or is idle, excludes no suspect.
+   */
+  private final Cache<Long, FileUnderConstruction> openFiles =
+      CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
 
   private final ClientProtocol nameNode;
   private final Configuration configuration;
@@ -41,13 +58,15 @@ public final class SuspectAvoidance implements InvocationHandler, Closeable {
   }
 
   /** Must precede the first use of {@code client}. Hadoop has no API that excludes a DataNode. */
-  public static void install(DFSClient client, Configuration configuration) throws IOException {
+  public static SuspectAvoidance install(DFSClient client, Configuration configuration)
+      throws IOException {
     var handler =
         new SuspectAvoidance(client.getNamenode(), configuration, DataNodeMonitor.PROCESS);
     try {
       Field field = DFSClient.class.getDeclaredField("namenode");
       field.setAccessible(true);
       field.set(client, Reflection.newProxy(ClientProtocol.class, handler));
+      return handler;
     } catch (ReflectiveOperationException e) {
       throw new IOException("Hadoop's DFSClient has no writable field 'namenode'", e);
     }
@@ -57,9 +76,7 @@ public final class SuspectAvoidance implements InvocationHandler, Closeable {
   public @Nullable Object invoke(Object proxy, Method method, Object @Nullable [] arguments)
       throws Throwable {
     Object result =
-        method.getName().equals("addBlock")
-            ? addBlock(method, Objects.requireNonNull(arguments))
-            : callNameNode(method, arguments);
+        arguments == null ? callNameNode(method, null) : interceptCall(method, arguments);
     if (result instanceof LocatedBlock block) {
       monitor.recordBlock(block, configuration);
     } else if (result instanceof LocatedBlocks blocks) {
@@ -71,33 +88,79 @@ public final class SuspectAvoidance implements InvocationHandler, Closeable {
     return result;
   }
 
-  private @Nullable Object addBlock(Method method, Object[] arguments) throws Throwable {
-    List<DatanodeInfo> excluded = new ArrayList<>(monitor.listSuspects());
-    if (excluded.isEmpty()) {
-      return callNameNode(method, arguments);
-    }
-    if (arguments[EXCLUDED_NODES_INDEX] instanceof DatanodeInfo[] failedNodes) {
-      excluded.addAll(List.of(failedNodes));
-    }
-    Object[] restricted = arguments.clone();
-    restricted[EXCLUDED_NODES_INDEX] = excluded.toArray(DatanodeInfo[]::new);
-    try {
-      return callNameNode(method, restricted);
-    } catch (RemoteException e) {
-      // The NameNode reports too few DataNodes with this class, and has allocated nothing.
-      if (!e.getClassName().equals(IOException.class.getName())) {
-        throw e;
+  private @Nullable Object interceptCall(Method method, Object[] arguments) throws IOException {
+    switch (method.getName()) {
+      case "create" -> {
+        // The arguments begin with src, masked and clientName.
+        var status = (HdfsFileStatus) Objects.requireNonNull(callNameNode(method, arguments));
+        openFiles.put(
+            status.getFileId(),
+            new FileUnderConstruction(
+                nameNode, monitor, (String) arguments[0], (String) arguments[2], status));
+        return status;
       }
+      case "addBlock" -> {
+        return addBlock(method, arguments);
+      }
+      case "updatePipeline" -> {
+        // The arguments begin with clientName, oldBlock, newBlock and newNodes.
+        for (FileUnderConstruction file : openFiles.asMap().values()) {
+          file.recordPipeline((ExtendedBlock) arguments[1], (DatanodeID[]) arguments[3]);
+        }
+      }
+      // The last argument is fileId. Every target has finalized the block, and will report it.
+      case "complete" -> openFiles.invalidate(arguments[arguments.length - 1]);
+      default -> {}
+    }
+    return callNameNode(method, arguments);
+  }
+
+  private @Nullable Object addBlock(Method method, Object[] arguments) throws IOException {
+    List<DatanodeInfo> failedNodes =
+        arguments[EXCLUDED_NODES_INDEX] instanceof DatanodeInfo[] nodes
+            ? List.of(nodes)
+            : List.of();
+    failedNodes.forEach(monitor::recordFailedWrite);
+    FileUnderConstruction file = openFiles.getIfPresent(arguments[FILE_ID_INDEX]);
+    if (file == null) {
       return callNameNode(method, arguments);
+    }
+    return file.addBlock(
+        excludedNodes -> {
+          Object[] restricted = arguments.clone();
+          restricted[EXCLUDED_NODES_INDEX] =
+              Stream.concat(excludedNodes.stream(), failedNodes.stream())
+                  .toArray(DatanodeInfo[]::new);
+          return (LocatedBlock) Objects.requireNonNull(callNameNode(method, restricted));
+        });
+  }
+
+  /** Whether the write of inode {@code fileId} uses a suspect that a repetition may avoid. */
+  boolean hasAvoidableSuspect(long fileId) {
+    FileUnderConstruction file = openFiles.getIfPresent(fileId);
+    return file != null && file.hasAvoidableSuspect();
+  }
+
+  /** Must precede the file's deletion. Does nothing if all its bytes are acknowledged. */
+  void abandonWrite(long fileId) {
+    FileUnderConstruction file = openFiles.getIfPresent(fileId);
+    if (file != null) {
+      file.abandonWrite();
+      openFiles.invalidate(fileId);
     }
   }
 
   private @Nullable Object callNameNode(Method method, Object @Nullable [] arguments)
-      throws Throwable {
+      throws IOException {
     try {
       return method.invoke(nameNode, arguments);
     } catch (InvocationTargetException e) {
-      throw Objects.requireNonNullElse(e.getCause(), e);
+      Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
+      Throwables.throwIfInstanceOf(cause, IOException.class);
+      Throwables.throwIfUnchecked(cause);
+      throw new IOException(cause);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("cannot call " + method, e);
     }
   }
 

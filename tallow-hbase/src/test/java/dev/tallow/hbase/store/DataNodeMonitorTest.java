@@ -5,21 +5,27 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
+import org.apache.hadoop.hdfs.protocol.ErasureCodingPolicy;
 import org.apache.hadoop.hdfs.protocol.ExtendedBlock;
+import org.apache.hadoop.hdfs.protocol.HdfsFileStatus;
 import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.apache.hadoop.hdfs.protocol.LocatedBlocks;
+import org.apache.hadoop.hdfs.protocol.SystemErasureCodingPolicies;
 import org.apache.hadoop.ipc.RemoteException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -32,6 +38,9 @@ class DataNodeMonitorTest {
 
   private final Set<String> silentAddresses = ConcurrentHashMap.newKeySet();
   private final List<DatanodeInfo> liveNodes = new ArrayList<>(List.of(SILENT, HEALTHY));
+  private final List<ExtendedBlock> abandonedBlocks = new ArrayList<>();
+  private short replication = 1;
+  private ErasureCodingPolicy erasureCodingPolicy;
   private final DataNodeMonitor monitor =
       new DataNodeMonitor(target -> !silentAddresses.contains(target.node().getXferAddr()));
   private final ClientProtocol client =
@@ -109,7 +118,107 @@ class DataNodeMonitorTest {
     await().atMost(TIMEOUT).until(() -> !monitor.isSuspect(SILENT));
   }
 
+  @Test
+  void suspectsAreExcludedOnlyWhileTwoReplicasRemain() throws IOException {
+    replication = 3;
+    liveNodes.add(createNode(3));
+
+    waitForSuspicion(SILENT);
+    assertThat(listPorts(addBlock())).containsExactly(2, 3);
+    assertThat(abandonedBlocks).isEmpty();
+
+    waitForSuspicion(HEALTHY);
+    abandonedBlocks.clear();
+    assertThat(listPorts(addBlock())).containsExactly(1, 2, 3);
+    assertThat(abandonedBlocks).hasSize(1);
+  }
+
+  @Test
+  void suspectThatHadoopHasRemovedFromAPipelineIsAlwaysExcluded() throws IOException {
+    replication = 2;
+    waitForSuspicion(SILENT);
+    LocatedBlock block = addBlock();
+    assertThat(listPorts(block)).containsExactly(1, 2);
+
+    client.updatePipeline(
+        "client", block.getBlock(), block.getBlock(), new DatanodeID[] {HEALTHY}, new String[1]);
+
+    assertThat(listPorts(addBlock())).containsExactly(2);
+  }
+
+  @Test
+  void suspicionCostsAnErasureCodedBlockNoParity() throws IOException {
+    erasureCodingPolicy =
+        SystemErasureCodingPolicies.getByID(SystemErasureCodingPolicies.XOR_2_1_POLICY_ID);
+    liveNodes.add(createNode(3));
+
+    waitForSuspicion(SILENT);
+
+    assertThat(listPorts(addBlock())).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  void slowWriteToOtherDataNodesIsNotRepeated() throws IOException {
+    List<Boolean> repetitions = new ArrayList<>();
+
+    monitor.callWithFailover(
+        isRepetition -> {
+          repetitions.add(isRepetition);
+          return new DataNodeMonitor.Attempt<Void>() {
+            @Override
+            public Void call() throws InterruptedException {
+              waitForSuspicion(SILENT);
+              Thread.sleep(500);
+              return null;
+            }
+
+            @Override
+            public boolean mayUseSuspect() {
+              return false;
+            }
+          };
+        });
+
+    assertThat(repetitions).containsExactly(false);
+  }
+
+  @Test
+  void dataNodeIsNotSuspectedWhileEveryPingIsSlow() throws InterruptedException {
+    CountDownLatch slowestAnswers = new CountDownLatch(2);
+    DataNodeMonitor overloaded =
+        new DataNodeMonitor(
+            target -> {
+              boolean isSlowest = target.node().equals(SILENT);
+              Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(isSlowest ? 1_300 : 800));
+              if (isSlowest) {
+                slowestAnswers.countDown();
+              }
+              return true;
+            });
+
+    // The second ping follows the verdict on the first.
+    while (!slowestAnswers.await(100, TimeUnit.MILLISECONDS)) {
+      overloaded.recordBlock(createBlock(liveNodes), new Configuration(false));
+      overloaded.checkRecentNodes();
+    }
+
+    assertThat(overloaded.getSuspicionCount()).isZero();
+  }
+
+  private void waitForSuspicion(DatanodeInfo node) {
+    silentAddresses.add(node.getXferAddr());
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              monitor.recordBlock(createBlock(liveNodes), new Configuration(false));
+              monitor.checkRecentNodes();
+              return monitor.isSuspect(node);
+            });
+  }
+
   private LocatedBlock addBlock() throws IOException {
+    client.create("/file", null, "client", null, true, replication, 1, null, null, null);
     return client.addBlock("/file", "client", null, null, 1, null, null);
   }
 
@@ -120,6 +229,23 @@ class DataNodeMonitorTest {
           List<DatanodeInfo> nodes = new ArrayList<>(liveNodes);
           if (method.getName().equals("getBlockLocations")) {
             return new LocatedBlocks(1, false, List.of(createBlock(nodes)), null, true, null, null);
+          }
+          if (method.getName().equals("create")) {
+            return new HdfsFileStatus.Builder()
+                .fileId(1)
+                .replication(replication)
+                .ecPolicy(erasureCodingPolicy)
+                .flags(
+                    erasureCodingPolicy == null
+                        ? EnumSet.noneOf(HdfsFileStatus.Flags.class)
+                        : EnumSet.of(HdfsFileStatus.Flags.HAS_EC))
+                .build();
+          }
+          if (method.getName().equals("abandonBlock")) {
+            abandonedBlocks.add((ExtendedBlock) arguments[0]);
+          }
+          if (!method.getName().equals("addBlock")) {
+            return null;
           }
           if (arguments[3] instanceof DatanodeInfo[] excluded) {
             nodes.removeAll(List.of(excluded));

@@ -134,6 +134,17 @@ class ObjectStoreContractIT {
     }
   }
 
+  @Test
+  void abandonedHdfsWritesLeaveNoScheduledBlocks() throws Exception {
+    new PausedDataNodeCases(FIXTURE.getCluster(), "abandoned")
+        .checkAbandonedWritesLeaveNoScheduledBlocks();
+  }
+
+  @Test
+  void suspicionsOfDataNodesLeaveTwoReplicas() throws Exception {
+    new PausedDataNodeCases(FIXTURE.getCluster(), "suspected").checkSuspicionsLeaveTwoReplicas();
+  }
+
   @ParameterizedTest
   @EnumSource
   void deletionTakesEffectOnlyWhileItsTrashDirectoryExists(StoreType type) throws IOException {
