@@ -17,7 +17,6 @@ import org.apache.hadoop.hbase.ScheduledChore;
 import org.apache.hadoop.hbase.backup.HFileArchiver;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptor;
-import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.mob.MobConstants;
@@ -111,10 +110,9 @@ final class MobFileCleaner {
     }
     Set<String> referencedNames = readReferencedNames(fileSystem, tableDirectory, family);
     for (Path file : orphans) {
-      String name =
-          HFileLink.isHFileLink(file)
-              ? HFileLink.getReferencedHFileName(file.getName())
-              : file.getName();
+      // A link is named TABLE=REGION-TARGET, and a MOB file's own name has no '-'. HFileLink does
+      // not recognize such a link, because the name of a MOB file ends in _REGION.
+      String name = file.getName().substring(file.getName().lastIndexOf('-') + 1);
       if (!referencedNames.contains(name)) {
         HFileArchiver.archiveStoreFile(
             configuration,

@@ -13,10 +13,12 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.mob.MobFileCleanupUtil;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HRegion;
@@ -76,6 +78,29 @@ class MobFileCleanerTest {
     MobFileCleaner cleaner = new MobFileCleaner(configuration);
 
     runStockCleaner();
+    cleaner.cleanFamily(table, table.getColumnFamily(KEY));
+    assertThat(listMobFiles()).hasSize(1);
+
+    fileSystem.delete(storeFile, /* recursive= */ false);
+    cleaner.cleanFamily(table, table.getColumnFamily(KEY));
+    assertThat(listMobFiles()).isEmpty();
+  }
+
+  /** A clone of a clone has a link to a link. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void linkOfACloneStaysWhileAStoreFileRefersToItsTarget(int linkDepth) throws IOException {
+    replaceRegion();
+    TableName origin = TableName.valueOf("tenant", "first-name_1");
+    for (int index = 0; index < linkDepth; index++) {
+      Path file = listMobFiles().get(0);
+      String link =
+          HFileLink.createHFileLinkName(
+              origin, MobUtils.getMobRegionInfo(origin).getEncodedName(), file.getName());
+      assertThat(fileSystem.rename(file, new Path(file.getParent(), link))).isTrue();
+    }
+    MobFileCleaner cleaner = new MobFileCleaner(configuration);
+
     cleaner.cleanFamily(table, table.getColumnFamily(KEY));
     assertThat(listMobFiles()).hasSize(1);
 
