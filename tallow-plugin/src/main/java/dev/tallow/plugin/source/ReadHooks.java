@@ -27,6 +27,15 @@ abstract class ReadHooks extends VersionLimitObserver {
 
   abstract RecentLoads getRecentLoads();
 
+  /**
+   * No metadata reveals the markers in a file that was flushed under FIFO compaction, and the file
+   * outlives that policy. HBase would take each for a tombstone of a live put.
+   */
+  @Override
+  protected final boolean appliesDiscards() {
+    return true;
+  }
+
   /** A read may show what the opening has uncovered, so a cut after it must hold that too. */
   @Override
   public void preGetOp(

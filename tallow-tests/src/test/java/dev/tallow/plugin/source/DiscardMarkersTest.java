@@ -24,6 +24,7 @@ import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Scan;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.regionserver.DefaultStoreEngine;
 import org.apache.hadoop.hbase.regionserver.RegionScanner;
 import org.apache.hadoop.hbase.regionserver.compactions.FIFOCompactionPolicy;
@@ -126,6 +127,37 @@ class DiscardMarkersTest extends LoggedRegionFixture {
     return region.getStore(KEY).getStorefiles().stream()
         .mapToLong(file -> file.getReader().getEntries())
         .sum();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void markersFromFifoCompactionHideNoLivePutUnderAnotherPolicy(boolean ordered)
+      throws IOException {
+    var family =
+        ColumnFamilyDescriptorBuilder.newBuilder(KEY)
+            .setNewVersionBehavior(ordered)
+            .setTimeToLive(30 * 86_400);
+    String policyKey = DefaultStoreEngine.DEFAULT_COMPACTION_POLICY_CLASS_KEY;
+    openRegion(family.setConfiguration(policyKey, FIFOCompactionPolicy.class.getName()));
+    writePut(KEY, 1, NO_TTL);
+    writePut(KEY, 1, DAY_MILLIS);
+    region.flush(true);
+    List<String> expected = LocalFiles.scanCells(region, new Scan());
+    assertThat(expected).hasSize(1);
+    region.close();
+
+    reopenRegion(
+        TableDescriptorBuilder.newBuilder(region.getTableDescriptor())
+            .modifyColumnFamily(family.removeConfiguration(policyKey).build())
+            .build());
+
+    assertThat(LocalFiles.scanCells(region, new Scan())).isEqualTo(expected);
+    Scan raw = new Scan().setRaw(true);
+    region.getCoprocessorHost().preScannerOpen(raw);
+    assertThat(LocalFiles.scanCells(region, raw)).isEqualTo(expected);
+    region.compact(/* majorCompaction= */ true);
+    removeHooks();
+    assertThat(LocalFiles.scanCells(region, new Scan().setRaw(true))).isEqualTo(expected);
   }
 
   @Test
