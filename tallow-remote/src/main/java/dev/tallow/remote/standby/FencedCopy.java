@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +35,10 @@ final class FencedCopy implements Closeable {
   private long claimTime;
   private long committedTarget;
 
-  /** The watermark of this epoch's last commit to the catalog. */
+  /**
+   * The watermark of this epoch's last commit to the catalog. A catalog's returned state cannot
+   * supply it: that includes the tail's step record, which the next step replaces.
+   */
   private long committedWatermark;
 
   private record QueuedStep(CompletedStep step, long queueTime, CompletableFuture<Boolean> result) {
@@ -91,7 +95,7 @@ final class FencedCopy implements Closeable {
     long fencedEpoch = holder.map(StandbyCluster.Holder::epoch).orElse(0L);
     long logEnd = catalog.refresh().logEnd();
     StandbyState claimed =
-        catalog.updateStandby(
+        commitState(
             current -> {
               if (holder.isPresent() && verifier.isAhead(holder.get(), current, logEnd)) {
                 throw new RefusedException(
@@ -100,8 +104,6 @@ final class FencedCopy implements Closeable {
               return current.withEpoch(Math.max(current.epoch(), fencedEpoch) + 1);
             });
     epoch = claimed.epoch();
-    committedTarget = claimed.target();
-    committedWatermark = claimed.watermark();
     replica = context.cluster().claim(tenant, epoch);
     claimTime = context.clock().millis();
     // Until the fence, the previous epoch could begin a short step.
@@ -174,23 +176,35 @@ final class FencedCopy implements Closeable {
 
   /** Several ranges of a step may record a repair at once. */
   synchronized void commitChange(UnaryOperator<StandbyState> change) throws IOException {
+    commitState(
+        state -> {
+          if (state.epoch() != epoch || state.isFinal()) {
+            throw new RefusedException(
+                "standby epoch %d of tenant %s was superseded by epoch %d"
+                    .formatted(epoch, tenant, state.epoch()));
+          }
+          if (state.target() < committedTarget) {
+            throw new RefusedException(
+                "the repository has standby target %d for tenant %s, but had committed %d"
+                    .formatted(state.target(), tenant, committedTarget));
+          }
+          return change.apply(state);
+        });
+  }
+
+  private StandbyState commitState(UnaryOperator<StandbyState> change) throws IOException {
+    AtomicLong storedWatermark = new AtomicLong();
     StandbyState committed =
         catalog.updateStandby(
             state -> {
-              if (state.epoch() != epoch || state.isFinal()) {
-                throw new RefusedException(
-                    "standby epoch %d of tenant %s was superseded by epoch %d"
-                        .formatted(epoch, tenant, state.epoch()));
-              }
-              if (state.target() < committedTarget) {
-                throw new RefusedException(
-                    "the repository has standby target %d for tenant %s, but had committed %d"
-                        .formatted(state.target(), tenant, committedTarget));
-              }
-              return change.apply(state);
+              StandbyState changed = change.apply(state);
+              // A decision without a change stores nothing, not even the steps that it has seen.
+              storedWatermark.set(changed.equals(state) ? committedWatermark : changed.watermark());
+              return changed;
             });
     committedTarget = committed.target();
-    committedWatermark = committed.watermark();
+    committedWatermark = storedWatermark.get();
+    return committed;
   }
 
   @Override
