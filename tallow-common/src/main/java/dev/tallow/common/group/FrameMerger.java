@@ -6,6 +6,7 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.SegmentMerger;
+import dev.tallow.common.work.HeapBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,6 +70,6 @@ record FrameMerger(
   }
 
   private SegmentMerger createMerger(FrameParts parts) {
-    return new SegmentMerger(parts, FrameParts.DIRECTORY, format);
+    return new SegmentMerger(parts, FrameParts.DIRECTORY, format, HeapBudget.MERGES);
   }
 }

@@ -5,6 +5,7 @@ import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.work.HeapBudget;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.ArrayList;
@@ -23,7 +24,10 @@ public final class TailFolder {
   private static final Gap LOST_TAIL =
       new Gap(Gap.Cause.REPOSITORY_LOSS, "a group log lacks frames that it had confirmed");
 
-  /** A fold holds about seven times its frames' size, so all folds get under half of the heap. */
+  /**
+   * Bounds the stored frames that folds hold. Their decoded cells count in {@link
+   * HeapBudget#MERGES}.
+   */
   private static final int FOLD_BUDGET_KIB =
       Ints.saturatedCast(Runtime.getRuntime().maxMemory() / 16 >> 10);
 

@@ -6,6 +6,7 @@ import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.common.work.HeapBudget;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ public final class SegmentMerger {
   private final ObjectStore store;
   private final String directory;
   private final RunFormat format;
+  private final HeapBudget budget;
 
   /** Stores a part of the merged segment, and returns its reference. */
   @FunctionalInterface
@@ -38,6 +40,17 @@ public final class SegmentMerger {
    * Runs whose open blocks would exceed {@code maxOpenBytes} raw bytes are merged on disk first.
    */
   public SegmentMerger(ObjectStore store, String directory, RunFormat format, long maxOpenBytes) {
+    this(store, directory, format, maxOpenBytes, new HeapBudget(Long.MAX_VALUE));
+  }
+
+  /** Each merge reserves the raw size of its open blocks in {@code budget}. */
+  public SegmentMerger(ObjectStore store, String directory, RunFormat format, HeapBudget budget) {
+    this(store, directory, format, DEFAULT_MAX_OPEN_BYTES, budget);
+  }
+
+  private SegmentMerger(
+      ObjectStore store, String directory, RunFormat format, long maxOpenBytes, HeapBudget budget) {
+    this.budget = budget;
     this.maxOpenBytes = maxOpenBytes;
     this.store = store;
     this.directory = directory;
@@ -76,8 +89,11 @@ public final class SegmentMerger {
   }
 
   private static long computeOpenBytes(List<LogPart> parts) {
-    long blockBytes = parts.stream().mapToLong(LogPart::maxBlockBytes).max().orElse(0);
-    return blockBytes * arrangeRuns(parts).size();
+    return findMaxBlockBytes(parts) * arrangeRuns(parts).size();
+  }
+
+  private static long findMaxBlockBytes(List<LogPart> parts) {
+    return parts.stream().mapToLong(LogPart::maxBlockBytes).max().orElse(0);
   }
 
   private static List<SortedRun> arrangeRuns(List<LogPart> parts) {
@@ -93,7 +109,14 @@ public final class SegmentMerger {
   /** Passes every cell of {@code segments} to {@code sink}. */
   public void readCells(List<Segment> segments, CellSink sink) throws IOException {
     for (Map.Entry<String, List<LogPart>> table : listPartsByTable(segments).entrySet()) {
-      try (SpillFile spill = new SpillFile();
+      // A merge holds at least two blocks, however large they are.
+      long openBytes =
+          Math.min(
+              computeOpenBytes(table.getValue()),
+              Math.max(maxOpenBytes, 2 * findMaxBlockBytes(table.getValue())));
+      HeapBudget.Reservation reservation = budget.reserveBytes(openBytes);
+      try (reservation;
+          SpillFile spill = new SpillFile();
           CellCursor cells =
               new TableLog(
                       table.getValue(),

@@ -15,6 +15,12 @@ public final class HeapBudget {
   /** Bounds the key ranges that a server's standbys and restores write at once. */
   public static final HeapBudget RANGES = new HeapBudget(Runtime.getRuntime().maxMemory() / 2);
 
+  /**
+   * Bounds the raw blocks that a server's merges of log have open. Decoded, they take about twice
+   * that, and the frames that folds have read take a sixteenth of the heap, so all stay under half.
+   */
+  public static final HeapBudget MERGES = new HeapBudget(Runtime.getRuntime().maxMemory() / 16 * 3);
+
   private final long capacityBytes;
   private final Lock lock = new ReentrantLock();
   private final Queue<Condition> waiters = new ArrayDeque<>();
