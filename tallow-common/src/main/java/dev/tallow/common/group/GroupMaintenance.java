@@ -52,6 +52,14 @@ public final class GroupMaintenance {
     return owned;
   }
 
+  /**
+   * Keeps the current log short, so that no group commit has to trim it. This must not share a
+   * thread with the collector, whose deletions can take minutes.
+   */
+  public void checkpointCurrentLog() throws IOException {
+    logs.openLog(currentLog.get()).checkpointIfDue();
+  }
+
   private boolean isOwned(String log) {
     String author = GroupLogs.parseAuthor(log);
     return ownership.getMembers().contains(author)

@@ -1,5 +1,6 @@
 package dev.tallow.server.link;
 
+import com.google.common.collect.Comparators;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.group.FoldScheduler;
@@ -13,6 +14,7 @@ import dev.tallow.remote.receive.FrameReceiver;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +29,7 @@ public final class GroupLogService {
    */
   private static final Duration COMMIT_POLL_INTERVAL = Duration.ofSeconds(1);
 
+  private static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(20);
   private static final int CATALOG_THREAD_COUNT = 32;
   private static final int FOLD_THREAD_COUNT = 16;
   private static final int LOG_THREAD_COUNT = 4;
@@ -70,12 +73,18 @@ public final class GroupLogService {
                 .forEach(
                     (tenant, failure) ->
                         LOG.warn("cannot fold the frames of {}: {}", tenant, failure.toString())));
+    Supplier<Duration> interval =
+        () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL);
+    tasks.repeat(
+        "group-checkpoint",
+        () -> Comparators.min(interval.get(), MAX_CHECKPOINT_INTERVAL),
+        maintenance::checkpointCurrentLog);
     GroupCollector collector =
         new GroupCollector(
             tails.getLogs(), tails, tasks.newExecutor("group-collector", CATALOG_THREAD_COUNT));
     tasks.repeatForEach(
         "group-collection",
-        () -> context.settings().get().get(CatalogSettings.MAINTENANCE_INTERVAL),
+        interval,
         LOG_THREAD_COUNT,
         () -> maintenance.refreshOwnedLogs().stream().map(LogName::new).toList(),
         log -> collector.collectLog(log.name()));
