@@ -118,8 +118,21 @@ public final class GroupLogs {
    * only has to attach its tenants to a new log.
    */
   public void sealLog(String log) throws IOException {
-    if (!refreshStoredState(log).sealed()) {
-      openLog(log).commit(state -> state.sealed() ? List.of() : List.of(new GroupChange.Seal()));
+    GroupState stored = refreshStoredState(log);
+    if (!stored.sealed()) {
+      // If the commits vanish after that read, a first commit would make an empty log of them.
+      boolean wasEmpty = stored.equals(GroupState.EMPTY);
+      GroupState sealed =
+          openLog(log)
+              .commit(
+                  state ->
+                      state.sealed() || (state.equals(GroupState.EMPTY) && !wasEmpty)
+                          ? List.of()
+                          : List.of(new GroupChange.Seal()))
+              .state();
+      if (!sealed.sealed()) {
+        throw new IOException("the commits of group log " + log + " vanished before its seal");
+      }
     }
   }
 
@@ -159,7 +172,9 @@ public final class GroupLogs {
 
   CommitLog<GroupState, GroupChange> openLog(String log) {
     return logs.computeIfAbsent(
-        log, name -> storage.logs().open(DIRECTORY + "/" + name, new GroupMachine()));
+        log,
+        name ->
+            storage.logs().open(DIRECTORY + "/" + name, new GroupMachine(() -> hasPacks(name))));
   }
 
   GroupState refreshState(String log) throws IOException {
@@ -223,32 +238,42 @@ public final class GroupLogs {
     }
   }
 
+  /** A log's marker precedes its first commit, and that precedes its first pack. */
+  private boolean hasPacks(String log) throws IOException {
+    Set<String> names = PackStore.listNames(unencrypted, PackStore.getDirectory(log));
+    return names.contains(ACTIVE_MARKER) && names.size() > 1;
+  }
+
   /**
-   * A log's marker precedes its first commit, and that precedes its first pack. With both and no
-   * commit, the store is incomplete, as an unfinished copy is, and the packs may be all that is
-   * left.
+   * With packs and no commit, the store is incomplete, as an unfinished copy is, and the packs may
+   * be all that is left.
    */
   private GroupState requirePresent(String log, GroupState state) throws IOException {
-    if (state.equals(GroupState.EMPTY)) {
-      Set<String> names = PackStore.listNames(unencrypted, PackStore.getDirectory(log));
-      if (names.contains(ACTIVE_MARKER) && names.size() > 1) {
-        GroupState later = openLog(log).refresh().state();
-        if (!later.equals(GroupState.EMPTY)) {
-          return later;
-        }
-        throw new CorruptObjectException(
-            DIRECTORY + "/" + log,
-            "its commits are missing; put them back from a copy, or delete "
-                + PackStore.getDirectory(log));
+    if (state.equals(GroupState.EMPTY) && hasPacks(log)) {
+      GroupState later = openLog(log).refresh().state();
+      if (!later.equals(GroupState.EMPTY)) {
+        return later;
       }
+      throw new CorruptObjectException(
+          DIRECTORY + "/" + log,
+          "its commits are missing; put them back from a copy, or delete "
+              + PackStore.getDirectory(log));
     }
     return state;
   }
 
-  /** Returns the new marker. See {@link GroupChange.SetMarker}. */
+  /**
+   * Returns the new marker, which a log without commits does not get: they may only be missing. See
+   * {@link GroupChange.SetMarker}.
+   */
   long commitMarker(String log) throws IOException {
     long marker = drawId();
-    openLog(log).commit(state -> List.of(new GroupChange.SetMarker(marker)));
+    openLog(log)
+        .commit(
+            state ->
+                state.equals(GroupState.EMPTY)
+                    ? List.of()
+                    : List.of(new GroupChange.SetMarker(marker)));
     return marker;
   }
 

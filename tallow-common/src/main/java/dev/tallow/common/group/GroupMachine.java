@@ -6,6 +6,7 @@ import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import dev.tallow.common.store.CommitLog;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,23 @@ import org.jspecify.annotations.Nullable;
  * order, and whoever has read a closed tail knows every frame that was or will be acknowledged.
  */
 final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChange> {
+  private final CommitEvidence evidence;
+
+  /** Reads whether objects outside the log show that it has had a commit. */
+  @FunctionalInterface
+  interface CommitEvidence {
+    boolean isStored() throws IOException;
+  }
+
+  GroupMachine(CommitEvidence evidence) {
+    this.evidence = evidence;
+  }
+
+  @Override
+  public boolean hasCommitted() throws IOException {
+    return evidence.isStored();
+  }
+
   @Override
   public Class<GroupState> getStateType() {
     return GroupState.class;

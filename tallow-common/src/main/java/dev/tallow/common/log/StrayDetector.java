@@ -30,6 +30,11 @@ final class StrayDetector<S, C> {
   private final Queue<Long> unconfirmedVersions = EvictingQueue.create(MAX_UNCONFIRMED_COUNT);
   private @Nullable Hole hole;
 
+  private @Nullable IncompleteListing incomplete;
+
+  /** The last listing of a log whose history was missing, and when it changed to that. */
+  private record IncompleteListing(LogListing listing, long time) {}
+
   /** A missing commit, by the commit that follows it. */
   private record Hole(ObjectStore.Entry successor, long firstSeenTime) {}
 
@@ -55,6 +60,9 @@ final class StrayDetector<S, C> {
    * linked commits, or a single one of an earlier format.
    */
   boolean endsWithStrayCommits(LogListing listing, long validVersion) throws IOException {
+    if (awaitsHistory(listing, validVersion)) {
+      return false;
+    }
     var commits = listing.commits().tailMap(validVersion, false);
     for (var entry : commits.entrySet()) {
       long version = entry.getKey();
@@ -79,6 +87,24 @@ final class StrayDetector<S, C> {
       }
     }
     return !commits.isEmpty();
+  }
+
+  /**
+   * Whether the log's history is missing, or may be only partly put back. A checkpoint above the
+   * later commits would hide the objects that return, so it waits until no more arrive.
+   */
+  private boolean awaitsHistory(LogListing listing, long validVersion) throws IOException {
+    boolean isMissing = validVersion == 0 && machine.hasCommitted();
+    if (isMissing || (incomplete != null && !incomplete.listing().equals(listing))) {
+      incomplete = new IncompleteListing(listing, clock.millis());
+    }
+    if (incomplete != null
+        && (validVersion == 0
+            ? !isMissing
+            : clock.millis() - incomplete.time() >= REPAIR_TIMEOUT.toMillis())) {
+      incomplete = null;
+    }
+    return incomplete != null;
   }
 
   private boolean awaitsRepair(ObjectStore.Entry successor) {
@@ -122,7 +148,7 @@ final class StrayDetector<S, C> {
       return false;
     }
     if (listing.commits().headMap(version).isEmpty() && listing.checkpoints().size() == 1) {
-      return !machine.hasStoredObject(checkpoint.state());
+      return !machine.hasStoredObject(checkpoint.state()) && !machine.hasCommitted();
     }
     return !listing.commits().headMap(version).keySet().equals(Set.of(version - 1))
         || listing.withoutFloor().isContiguous();

@@ -114,6 +114,14 @@ public interface CommitLog<S, C> {
     default boolean hasStoredObject(S state) throws IOException {
       return false;
     }
+
+    /**
+     * Whether objects outside the log show that it has had a commit. A log without its history is
+     * then damaged, and does not start again from the initial state.
+     */
+    default boolean hasCommitted() throws IOException {
+      return false;
+    }
   }
 
   /** Opens the logs of one object store. */

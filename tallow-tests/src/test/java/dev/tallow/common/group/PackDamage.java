@@ -18,7 +18,8 @@ public final class PackDamage {
   /** Deletes a pack, truncates it or flips a bit, and returns the tenants that may lose a frame. */
   public static List<TenantId> damageRandomPack(Storage storage, String log, Random random)
       throws IOException {
-    GroupState state = storage.logs().open("groups/" + log, new GroupMachine()).refresh().state();
+    GroupState state =
+        storage.logs().open("groups/" + log, new GroupMachine(() -> false)).refresh().state();
     if (state.packs().isEmpty()) {
       return List.of();
     }
