@@ -12,7 +12,7 @@ without its fix.
 | Phoenix's index cell hides later entries | `WalFileReaderTest.returnsExactlyTheEntriesBelowEachLimit`, `truncatedFileIsDamagedOnlyBelowItsSyncedLength`; `CaptureCompletenessIT.editsWithCellsThatAreNotDataAreCaptured` | the unit tests, without skipping index cells and without the check of the synced length |
 | An edit begins with a `METAFAMILY` cell | `CaptureCompletenessIT.editsWithCellsThatAreNotDataAreCaptured` | not checked |
 | An older spool skips WALs | `SpoolContinuityTest`; `WalChainTest.missingLinkIsALossUnlessItPrecedesCapture`; `CaptureCompletenessIT.olderSpoolIsAGapAlsoIfItsWriterIsDead` | the unit tests, without the comparison of counters and of links |
-| A disproved chain stays complete | `SuspectsTest`; `MonitoringIT.fullThatDisprovesTheChainWithdrawsItsCutsRepairsTheStandbyAndAlerts` | the unit test, with chains that ignore disproofs |
+| A disproved chain stays complete | `SuspectsTest`; `MonitoringIT.fullThatDisprovesTheChainWithdrawsItsCutsRepairsTheStandbyAfterAReleaseAndAlerts` | the unit test, with chains that ignore disproofs |
 | A loaded cell has the greatest timestamp | `StandbyApplierIT.greatestTimestampIsKept` | not checked |
 | A file expires across a promoted copy's cut | `CutPinTest.removalThatStallsAcrossTheSchedulingLosesTheCut` | without the ledger of files |
 

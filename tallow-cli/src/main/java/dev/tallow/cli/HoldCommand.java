@@ -68,7 +68,7 @@ abstract class HoldCommand extends Subcommand {
   }
 
   /** {@code tallow release}. */
-  @Command(description = "End a hold.")
+  @Command(description = "End a hold. Without one, allow the reload of a standby that was kept.")
   static final class Release extends HoldCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {

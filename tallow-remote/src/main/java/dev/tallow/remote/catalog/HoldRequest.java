@@ -42,6 +42,10 @@ public record HoldRequest(Controls.@Nullable Hold hold, long knownVersion, long 
     long version = Math.max(update.getTime(), controls.getLastHoldVersion() + 1);
     if (isSatisfiedBy(controls)) {
       update.setControls(controls.withHoldVersion(version));
+      // The end of a hold decides nothing about a conflict that was found beside it.
+      if (hold == null) {
+        CopyConflict.recordAcceptance(update);
+      }
     } else {
       changeHold(update, hold, version);
     }

@@ -124,6 +124,7 @@ public record StandbyState(
    *     has every write up to its time, which is zero once a load in place has begun.
    * @param indexedFrom the standby has indexed the masked puts that were committed after this time;
    *     zero if it has no index
+   * @param conflict set while the copy may be the only one with some writes
    */
   public record Replica(
       long fencedEpoch,
@@ -133,9 +134,10 @@ public record StandbyState(
       long mark,
       @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, Long> staleTables,
       long indexedFrom,
-      @Nullable PartialTable partialTable) {
+      @Nullable PartialTable partialTable,
+      @Nullable CopyConflict conflict) {
     public static final Replica NONE =
-        new Replica(0, Map.of(), Tombstones.NONE, false, 0, Map.of(), 0, null);
+        new Replica(0, Map.of(), Tombstones.NONE, false, 0, Map.of(), 0, null, null);
 
     /** A stored state may lack {@code staleTables}. */
     public Replica {
@@ -149,17 +151,41 @@ public record StandbyState(
 
     public Replica withStaleTables(Map<String, Long> times) {
       return new Replica(
-          fencedEpoch, tables, tombstones, repairing, mark, times, indexedFrom, partialTable);
+          fencedEpoch,
+          tables,
+          tombstones,
+          repairing,
+          mark,
+          times,
+          indexedFrom,
+          partialTable,
+          conflict);
     }
 
     public Replica withFencedEpoch(long epoch) {
       return new Replica(
-          epoch, tables, tombstones, repairing, mark, staleTables, indexedFrom, partialTable);
+          epoch,
+          tables,
+          tombstones,
+          repairing,
+          mark,
+          staleTables,
+          indexedFrom,
+          partialTable,
+          conflict);
     }
 
     public Replica withPartialTable(@Nullable PartialTable table) {
       return new Replica(
-          fencedEpoch, tables, tombstones, repairing, mark, staleTables, indexedFrom, table);
+          fencedEpoch,
+          tables,
+          tombstones,
+          repairing,
+          mark,
+          staleTables,
+          indexedFrom,
+          table,
+          conflict);
     }
 
     public Replica withTables(Map<String, Boolean> newTables) {
@@ -171,7 +197,8 @@ public record StandbyState(
           mark,
           staleTables,
           indexedFrom,
-          partialTable);
+          partialTable,
+          conflict);
     }
 
     /** Returns the content after a step or a load. */
@@ -185,12 +212,34 @@ public record StandbyState(
           newMark,
           staleTables,
           newIndexedFrom,
-          partialTable);
+          partialTable,
+          conflict);
+    }
+
+    public Replica withConflict(@Nullable CopyConflict newConflict) {
+      return new Replica(
+          fencedEpoch,
+          tables,
+          tombstones,
+          repairing,
+          mark,
+          staleTables,
+          indexedFrom,
+          partialTable,
+          newConflict);
     }
 
     public Replica withRepairing() {
       return new Replica(
-          fencedEpoch, tables, tombstones, true, mark, staleTables, indexedFrom, partialTable);
+          fencedEpoch,
+          tables,
+          tombstones,
+          true,
+          mark,
+          staleTables,
+          indexedFrom,
+          partialTable,
+          conflict);
     }
   }
 
@@ -313,6 +362,11 @@ public record StandbyState(
         error,
         null,
         drain);
+  }
+
+  StandbyState withConflict(CopyConflict conflict) {
+    StandbyState changed = withProgress(watermark, target, replica.withConflict(conflict));
+    return progress == null ? changed : changed.withJob(progress);
   }
 
   public StandbyState withJob(Progress newProgress) {

@@ -32,7 +32,8 @@ public final class Suspects {
                         getLogStart(anchor),
                         update.getTime(),
                         "full %s found that the chain differs from the source, first in %s"
-                            .formatted(fullId, difference))));
+                            .formatted(fullId, difference)),
+                    true));
   }
 
   /** A full compares the chain before it with the source only up to this time. */
@@ -53,10 +54,13 @@ public final class Suspects {
             anchorCut,
             Math.min(getLogStart(plan.anchor()), plan.cut() - 1),
             update.getTime(),
-            cause));
+            cause),
+        false);
   }
 
-  private static void withdrawCuts(CatalogUpdate update, Disproof disproof) {
+  /** {@code isPrimarySuspect} says whether the evidence could also mean that it has lost rows. */
+  private static void withdrawCuts(
+      CatalogUpdate update, Disproof disproof, boolean isPrimarySuspect) {
     CatalogState state = update.getState();
     List<Disproof> known = state.conditions().disproofs();
     if (known.stream()
@@ -89,8 +93,14 @@ public final class Suspects {
         update.put(backup.withState(Backup.State.SUSPECT, backup.completed()));
       }
     }
+    StandbyState standby = state.standby().withBaselineRequired(disproof.provenTo());
+    boolean keepsCopy =
+        isPrimarySuspect
+            && standby.phase() == StandbyState.Phase.NEEDS_BASELINE
+            && standby.watermark() > 0;
     update.add(
-        new CatalogChange.SetStandby(state.standby().withBaselineRequired(disproof.provenTo())));
+        new CatalogChange.SetStandby(
+            keepsCopy ? CopyConflict.addEvidence(standby, 0, true) : standby));
     update.addEvent(
         Event.Type.CHAIN_MISMATCH,
         "%s; the cuts between %s and the next full are suspect"

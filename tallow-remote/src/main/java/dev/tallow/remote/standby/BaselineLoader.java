@@ -45,10 +45,13 @@ final class BaselineLoader {
     this.jobs = jobs;
   }
 
-  /** Starts a job that loads the recovery point. */
+  /** Starts a job that loads the recovery point, unless {@link ReloadGuard} keeps the copy. */
   boolean startBaseline(StandbyState standby) throws IOException {
     StandbyReplica replica = copy.getReplica();
     try (PinnedImage image = new PinnedImage(context, null, table -> true)) {
+      if (!ReloadGuard.tryAdmitLoad(context, image.getCut())) {
+        return false;
+      }
       replica.requireProtection(image.getImage().getSettings());
       List<TenantImage.TableImage> images = image.getImage().getTables();
       boolean keepsCopy =

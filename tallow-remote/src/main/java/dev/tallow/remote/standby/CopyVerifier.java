@@ -8,6 +8,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.CopyConflict;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.catalog.TenantCatalog;
@@ -105,6 +106,14 @@ final class CopyVerifier {
     if (tryRecordPromotion(holder, standby)) {
       return false;
     }
+    // This precedes verifyFailover, which raises the epoch that is the evidence.
+    if (holder != null && isAheadOfStoppedState(holder, state)) {
+      CatalogState current = catalog.refresh();
+      if (isAheadOfStoppedState(holder, current)) {
+        stopCopyThatIsAhead(holder, current);
+      }
+      return false;
+    }
     if (holder != null && !verifyFailover(holder, standby)) {
       return false;
     }
@@ -112,7 +121,7 @@ final class CopyVerifier {
       CatalogState current = catalog.refresh();
       if (isAheadOfCatalog(holder, current)
           && current.controls().getPrimary().equals(state.controls().getPrimary())) {
-        stopCopyThatIsAhead(current);
+        stopCopyThatIsAhead(holder, current);
       }
       return false;
     }
@@ -121,7 +130,7 @@ final class CopyVerifier {
       Optional<String> loss =
           describeLoss(context.cluster().inspect(tenant.name()).orElse(null), standby);
       if (loss.isPresent() && catalog.refresh().standby().equals(standby)) {
-        discardCopy(standby, loss.get());
+        discardCopy(standby, loss.get(), holder == null ? null : standby.replica().conflict());
       }
       return false;
     }
@@ -133,10 +142,11 @@ final class CopyVerifier {
    * Replaying old log over newer rows would leave states that the primary never had. A primary at
    * the remote site may have gone back with the repository, so only its standby has those rows.
    */
-  private void stopCopyThatIsAhead(CatalogState state) throws IOException {
+  private void stopCopyThatIsAhead(StandbyCluster.Holder holder, CatalogState state)
+      throws IOException {
     String cause = "the repository was replaced by a copy that is older than the standby";
     if (state.controls().getStandbySite() == Site.REMOTE) {
-      StandbyControl.requireBaseline(context, state, cause);
+      AheadCopies.recordCopy(context, state, holder, cause);
       return;
     }
     catalog.commit(
@@ -259,6 +269,30 @@ final class CopyVerifier {
             && holder.mark() > Math.max(standby.target(), standby.replica().mark()));
   }
 
+  /**
+   * Whether the copy has advanced since a state in which it did not follow the log. A copy that was
+   * discarded is beyond that state too, so the fence's epoch, the load's cut or the log's end must
+   * show that the state is the older one. Without a watermark, the tables of a tenant that has
+   * changed its primary may be a former primary's, which are no copy.
+   */
+  private boolean isAheadOfStoppedState(StandbyCluster.Holder holder, CatalogState state) {
+    StandbyState standby = state.standby();
+    Controls controls = state.controls();
+    long appliedTime = ReloadGuard.getAppliedTime(holder);
+    return standby.phase() != Phase.FOLLOWING
+        && controls.getStandbySite() == Site.REMOTE
+        && (standby.watermark() > 0
+            || (controls.primary() == null && controls.divergences().isEmpty()))
+        && holder.incarnation() == tenant.incarnation()
+        && !holder.promoted()
+        && holder.frozenBranch() == 0
+        && !holder.target().baselining()
+        && appliedTime > Math.max(standby.target(), standby.replica().mark())
+        && (holder.epoch() > standby.epoch()
+            || standby.phase() == Phase.BASELINING
+            || (standby.watermark() > 0 && appliedTime > state.logEnd()));
+  }
+
   boolean isAhead(StandbyCluster.Holder holder, StandbyState standby, long logEnd) {
     return isFollowing(holder, standby)
         && (holder.epoch() > standby.epoch()
@@ -300,7 +334,9 @@ final class CopyVerifier {
         : Optional.of("tables " + new TreeSet<>(differing) + " are missing or unexpected");
   }
 
-  private void discardCopy(StandbyState standby, String evidence) throws IOException {
+  /** {@code conflict} stays, because the tables that are left may have the only copy of writes. */
+  private void discardCopy(StandbyState standby, String evidence, @Nullable CopyConflict conflict)
+      throws IOException {
     StandbyControl.recordEvent(
         catalog,
         context.clock().millis(),
@@ -314,6 +350,6 @@ final class CopyVerifier {
                 : state
                     .withPhase(Phase.NEEDS_BASELINE)
                     .withEpoch(state.epoch() + 1)
-                    .withProgress(0, 0, StandbyState.Replica.NONE));
+                    .withProgress(0, 0, StandbyState.Replica.NONE.withConflict(conflict)));
   }
 }

@@ -100,9 +100,12 @@ public final class StandbyApplier implements Closeable {
       // While other threads retry a share, its failure is neither repeated nor over.
       if (progressed || catalog.getState().standby().progress() == null) {
         failureCount = 0;
-        String readError = scrubber.findError().orElse(null);
-        if (!Objects.equals(catalog.getState().standby().error(), readError)) {
-          catalog.updateStandby(state -> state.withError(readError));
+        String error =
+            ReloadGuard.findPendingDecision(catalog.getTenant(), catalog.getState())
+                .or(scrubber::findError)
+                .orElse(null);
+        if (!Objects.equals(catalog.getState().standby().error(), error)) {
+          catalog.updateStandby(state -> state.withError(error));
         }
       }
       if (catalog.getState().standby().isFinal()) {
@@ -236,11 +239,13 @@ public final class StandbyApplier implements Closeable {
         && syncPoint > 0
         && (skipsLoads
             || (window.isEmpty() && Suspects.findUnrepairedDisproof(state).isEmpty())
+            || ReloadGuard.isCopyNewer(state)
             || window.filter(newest -> isCopyPreferred(state, syncPoint, newest)).isPresent())) {
       return selectPromotion(state, standby.watermark());
     }
     return window
             .filter(newest -> standby.promotionRequested() || canFollow(state, newest))
+            .filter(newest -> ReloadGuard.admitsCut(state, newest.to()))
             .isEmpty()
         ? Optional.empty()
         : Optional.of(() -> loader.startBaseline(standby));
@@ -394,7 +399,9 @@ public final class StandbyApplier implements Closeable {
     if (!scrubber.verifyReadable(standby)) {
       return true;
     }
-    NamespaceSettings settings = CopyActivation.findSettings(context, cut);
+    // A copy with a conflict has later settings than those at its sync point.
+    NamespaceSettings settings =
+        standby.replica().conflict() == null ? CopyActivation.findSettings(context, cut) : null;
     StandbyState.Replica content = standby.replica().withPartialTable(null);
     copy.commitProgress(standby.phase(), cut, cut, content);
     StagingTables.dropUnused(copy.getReplica(), content);

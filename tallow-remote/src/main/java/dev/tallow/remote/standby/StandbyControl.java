@@ -182,6 +182,7 @@ public final class StandbyControl {
     if (!keepsCopy) {
       checkProven(tenant, state);
     }
+    ReloadGuard.checkPromotion(tenant, state, keepsCopy);
   }
 
   /** Refuses a failback whose promotion has no branch yet; an earlier one's is not meant. */

@@ -47,6 +47,9 @@ abstract class StandbyProtectionTestBase {
   long syncPoint;
   long fencedEpoch = 1;
   long frozenBranch;
+  long mark = Long.MAX_VALUE;
+  StandbyCluster.Target recordedTarget = StandbyCluster.Target.NONE;
+  Set<String> storedTables = Set.of(TABLE);
   boolean promoted;
   SiteRole role;
   String writeFailure;
@@ -160,9 +163,9 @@ abstract class StandbyProtectionTestBase {
             TENANT.incarnation(),
             fencedEpoch,
             promoted,
-            Set.of(TABLE),
-            Long.MAX_VALUE,
-            StandbyCluster.Target.NONE,
+            storedTables,
+            mark,
+            recordedTarget,
             frozenBranch,
             role);
     return Reflection.newProxy(

@@ -313,7 +313,8 @@ class MonitoringIT {
 
   @Test
   @Order(6)
-  void fullThatDisprovesTheChainWithdrawsItsCutsRepairsTheStandbyAndAlerts() throws Exception {
+  void fullThatDisprovesTheChainWithdrawsItsCutsRepairsTheStandbyAfterAReleaseAndAlerts()
+      throws Exception {
     List<String> alerts = new CopyOnWriteArrayList<>();
     HttpServer receiver = startReceiver(alerts);
     try {
@@ -352,6 +353,10 @@ class MonitoringIT {
                   .get("row_count")
                   .asInt())
           .isEqualTo(4);
+      waitUntil(
+          () -> FIXTURE.runCommand("explain", "acme").stdout().contains("tallow release acme"));
+      assertThat(readStandbyRowCount("acme")).isEqualTo(4);
+      FIXTURE.runJson("release", "acme");
       assertThat(countStandbyRows("acme")).isEqualTo(14);
       // The incremental and its full.
       assertThat(readMetrics(SERVER))
@@ -390,6 +395,10 @@ class MonitoringIT {
 
   private static int countStandbyRows(String tenant) throws Exception {
     FIXTURE.runJson("wait", tenant, "--time", "now", "--consumer", "standby");
+    return readStandbyRowCount(tenant);
+  }
+
+  private static int readStandbyRowCount(String tenant) throws Exception {
     try (Table table =
         FIXTURE.getConnection(Site.REMOTE).getTable(TableName.valueOf(tenant, "data"))) {
       return Iterables.size(table.getScanner(FAMILY));

@@ -1,0 +1,40 @@
+package dev.tallow.remote.catalog;
+
+import dev.tallow.common.model.Event;
+
+/**
+ * Evidence that the standby's copy may be the only one with some writes. It ends with that copy.
+ *
+ * @param copyTime the copy may hold writes up to this time that the repository lacks; zero if it
+ *     was never found ahead of the repository
+ * @param mismatch whether a full found that the primary differs from the log that the copy has
+ *     applied. Either of them may be the damaged one.
+ * @param accepted whether an operator has allowed the copy's replacement
+ */
+public record CopyConflict(long copyTime, boolean mismatch, boolean accepted) {
+  /** Adds evidence to {@code standby}. An earlier acceptance does not cover it. */
+  public static StandbyState addEvidence(StandbyState standby, long copyTime, boolean mismatch) {
+    CopyConflict known = standby.replica().conflict();
+    return standby.withConflict(
+        known == null
+            ? new CopyConflict(copyTime, mismatch, false)
+            : new CopyConflict(
+                Math.max(copyTime, known.copyTime),
+                mismatch || (known.mismatch && !known.accepted),
+                false));
+  }
+
+  /** Records an operator's acceptance of the present conflict, if there is one. */
+  static void recordAcceptance(CatalogUpdate update) {
+    StandbyState standby = update.getState().standby();
+    CopyConflict conflict = standby.replica().conflict();
+    if (conflict != null && !conflict.accepted && !standby.isFinal()) {
+      update.add(
+          new CatalogChange.SetStandby(
+              standby.withConflict(new CopyConflict(conflict.copyTime, conflict.mismatch, true))));
+      update.addEvent(
+          Event.Type.STANDBY_REBASELINE,
+          "an operator allowed the replacement of the standby's copy");
+    }
+  }
+}
