@@ -199,10 +199,20 @@ public record RemoteTenant(
                     drill.started(), drill.restoreId(), false, text, drill.finished())));
   }
 
-  /** Leaves out the cuts after an ongoing promotion, which lack the promoted copy's writes. */
+  /**
+   * Leaves out the newest cuts if they lack the promoted copy's writes: during a promotion, and
+   * until the baseline of its rejoin.
+   */
   RemoteTenant withoutDivergedCuts() {
-    long end = controls.findOpenDivergence().map(Controls.Divergence::from).orElse(Long.MAX_VALUE);
-    return window == null || window.to() <= end
+    if (window == null) {
+      return this;
+    }
+    long end =
+        controls
+            .findOpenDivergence()
+            .map(Controls.Divergence::from)
+            .orElse(controls.limitToHistory(window.to()));
+    return window.to() <= end
         ? this
         : withConsumers(window.from() > end ? null : new Window(window.from(), end), standby);
   }

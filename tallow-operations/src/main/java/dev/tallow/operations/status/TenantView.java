@@ -66,7 +66,7 @@ record TenantView(
 
   Status.Tenant buildStatus() {
     Diagnosis backup = diagnoseBackup();
-    Window window = remote == null ? null : remote.window();
+    Window window = remote == null ? null : remote.withoutDivergedCuts().window();
     Long retainedBytes = source == null ? null : source.retainedBytes();
     long watermark =
         remote != null ? remote.logEnd().time() : source != null ? source.releasedTo() : 0;
@@ -222,6 +222,14 @@ record TenantView(
     Failover failover = getControls().failover();
     if (remote != null && failover != null) {
       return diagnoseBranch(failover, remote);
+    }
+    Controls.Divergence divergence = getControls().findOpenDivergence().orElse(null);
+    if (divergence != null && !getControls().isCapturedAtRemote()) {
+      return new Diagnosis(
+          State.PAUSED,
+          "this id has the deposed source's history, and lacks the tenant's writes after the promotion at "
+              + Instant.ofEpochMilli(divergence.from()),
+          "tallow status " + divergence.branch());
     }
     if (remote != null && getControls().isCapturedAtRemote()) {
       return diagnoseRemoteCapture(

@@ -12,10 +12,13 @@ import dev.tallow.common.primary.Switchover;
 import dev.tallow.common.work.Stall;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Window;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a tenant's token sees of the source's id while the tenant is promoted. */
 class PromotedScopeTest {
@@ -29,7 +32,7 @@ class PromotedScopeTest {
             new Controls.Divergence(new TenantId("acme", 600), SYNC_POINT, divergenceEnd)));
   }
 
-  private static RemoteReport readReport(Controls controls) throws Exception {
+  private static RemoteReport createOperatorsReport(Controls controls) {
     RemoteTenant catalog =
         new RemoteTenant(
             TENANT.toString(),
@@ -50,12 +53,16 @@ class PromotedScopeTest {
             false,
             Set.of());
     LinkStatus link = new LinkStatus(true, 0, 0, Map.of(), Map.of(), null);
+    return new RemoteReport(link, LOG_END, List.of(), List.of(), List.of(catalog));
+  }
+
+  private static RemoteReport readReport(Controls controls) throws Exception {
     return new TenantScope(TENANT)
         .restrictRemote(
             new SiteReader<>() {
               @Override
               public RemoteReport readReport(String tenant) {
-                return new RemoteReport(link, LOG_END, List.of(), List.of(), List.of(catalog));
+                return createOperatorsReport(controls);
               }
 
               @Override
@@ -128,5 +135,28 @@ class PromotedScopeTest {
         .singleElement()
         .asString()
         .contains("has failed back");
+  }
+
+  /** The second divergence is that of a rejoin whose baseline has not ended. */
+  @ParameterizedTest
+  @ValueSource(longs = {Long.MAX_VALUE, LOG_END + 1})
+  void operatorSeesNoRecoveryPointOfTheDeposedSource(long divergenceEnd) {
+    TenantId branch = new TenantId("acme", 600);
+    RemoteReport report =
+        createOperatorsReport(
+            Controls.NONE.withDivergence(
+                new Controls.Divergence(branch, SYNC_POINT, divergenceEnd)));
+
+    Status.Tenant status =
+        StatusMerger.mergeReports(
+                null, report, TENANT.toString(), List.of(), new Settings(Map.of()), LOG_END)
+            .tenants()
+            .get(0);
+
+    assertThat(status.restorableTo()).isEqualTo(Instant.ofEpochMilli(SYNC_POINT));
+    if (divergenceEnd == Long.MAX_VALUE) {
+      assertThat(status.state()).isEqualTo(Status.State.PAUSED);
+      assertThat(status.nextStep()).contains(branch.toString());
+    }
   }
 }

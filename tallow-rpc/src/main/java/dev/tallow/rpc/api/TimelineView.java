@@ -2,6 +2,10 @@ package dev.tallow.rpc.api;
 
 import com.google.common.base.Ascii;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
@@ -57,10 +61,11 @@ public record TimelineView(
   /** Describes {@code state}, with the incrementals from {@code from} on. */
   public static TimelineView of(TenantId tenant, CatalogState state, long from) {
     return new TimelineView(
-        Chains.listWindows(state).stream()
+        listWindows(state).stream()
             .map(window -> Span.of(window.from(), window.to(), "restorable"))
             .toList(),
-        Stream.concat(listLostRanges(tenant, state).stream(), listChainGaps(state).stream())
+        Stream.of(listLostRanges(tenant, state), listChainGaps(state), listDivergences(state))
+            .flatMap(List::stream)
             .sorted(Comparator.comparing(GapSpan::from))
             .toList(),
         state.backups().stream()
@@ -87,6 +92,32 @@ public record TimelineView(
         Lists.partition(incrementals, Math.max(1, groupSize)).stream()
             .map(group -> group.get(group.size() - 1))
             .toList());
+  }
+
+  /** Leaves out the cuts of a deposed source, which are not the tenant's history. */
+  private static List<Window> listWindows(CatalogState state) {
+    RangeSet<Long> cuts = TreeRangeSet.create();
+    Chains.listWindows(state).forEach(window -> cuts.add(Range.closed(window.from(), window.to())));
+    state.controls().divergences().stream()
+        .filter(range -> range.from() < range.to())
+        .forEach(range -> cuts.remove(Range.open(range.from(), range.to())));
+    return cuts.asRanges().stream()
+        .map(range -> new Window(range.lowerEndpoint(), range.upperEndpoint()))
+        .toList();
+  }
+
+  private static List<GapSpan> listDivergences(CatalogState state) {
+    return state.controls().divergences().stream()
+        .filter(range -> range.from() < range.to())
+        .map(
+            range ->
+                GapSpan.of(
+                    range.from(),
+                    range.to(),
+                    Event.Type.PROMOTION.toString(),
+                    null,
+                    "the tenant's writes of this range are in the backups of " + range.branch()))
+        .toList();
   }
 
   private static List<GapSpan> listLostRanges(TenantId tenant, CatalogState state) {

@@ -11,6 +11,7 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
@@ -25,7 +26,8 @@ class TimelineViewTest {
   private static final TenantId TENANT = new TenantId("acme", 1);
 
   @Test
-  void gapEndsAtTheCutOfTheNextFull(@TempDir Path directory) throws IOException {
+  void gapEndsAtTheCutOfTheNextFullAndAPromotionBeginsOne(@TempDir Path directory)
+      throws IOException {
     Storage storage = Storages.open(new FileObjectStore(directory));
     TenantCatalog catalog =
         new Repository(storage, InstantSource.fixed(Instant.ofEpochMilli(9_000))).open(TENANT);
@@ -47,5 +49,15 @@ class TimelineViewTest {
     assertThat(TimelineView.of(TENANT, catalog.refresh(), 0).gaps())
         .extracting(TimelineView.GapSpan::to)
         .containsExactly(Instant.ofEpochMilli(5_000));
+
+    catalog.updateControls(
+        controls ->
+            controls.withDivergence(
+                new Controls.Divergence(new TenantId("acme", 7_000), 6_000, Long.MAX_VALUE)));
+    TimelineView promoted = TimelineView.of(TENANT, catalog.refresh(), 0);
+    assertThat(promoted.restorable())
+        .containsExactly(TimelineView.Span.of(5_000, 6_000L, "restorable"));
+    assertThat(promoted.gaps().get(1).from()).isEqualTo(Instant.ofEpochMilli(6_000));
+    assertThat(promoted.gaps().get(1).message()).contains("acme@");
   }
 }

@@ -24,6 +24,8 @@ export function missesTarget(tenant) {
 }
 
 export function getStandbyLagSeconds(tenant, status) {
+  // A promoted tenant's sync point is that of its promotion, and it has no standby.
+  if (tenant.promoted) return null;
   return tenant.sync_point && Math.max(0, Date.parse(status.time) - Date.parse(tenant.sync_point)) / 1000;
 }
 

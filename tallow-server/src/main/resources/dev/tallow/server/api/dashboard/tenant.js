@@ -79,7 +79,7 @@ function renderTimeline(timeline, tenant, status, events) {
   renderTable('gaps', [
     ['Cause', 'type', (gap) => formatLabel(gap.label)],
     ['From', 'code cut', (gap) => formatCut(gap.from)],
-    ['To', 'code cut', (gap) => (gap.to ? formatCut(gap.to) : 'the next full')],
+    ['To', 'code cut', (gap) => (gap.to ? formatCut(gap.to) : gap.label === 'promotion' ? 'the failback' : 'the next full')],
     ['Id', 'code cut', (gap) => gap.id],
     ['Message', '', (gap) => gap.message],
   ], timeline && [...timeline.gaps, ...pending, ...listUnrecordedGaps(timeline, events)].reverse(), 'No gaps.');
