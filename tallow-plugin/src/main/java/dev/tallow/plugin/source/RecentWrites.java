@@ -1,11 +1,12 @@
 package dev.tallow.plugin.source;
 
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.apache.hadoop.hbase.RegionTooBusyException;
@@ -25,6 +26,7 @@ final class RecentWrites {
 
   private static final int MAX_RETAINED_COLUMN_COUNT = 1 << 15;
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(20);
+  private static final long MAX_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final MultiVersionConcurrencyControl mvcc;
   private final Deque<Edit> edits = new ArrayDeque<>();
@@ -83,15 +85,19 @@ final class RecentWrites {
 
   /** Registers {@code edit}, and returns when the earlier edits of its columns are sequenced. */
   void addEdit(Edit edit) throws RegionTooBusyException {
+    addEdit(edit, System.nanoTime() + TimeUnit.SECONDS.toNanos(RegionHooks.LOCK_TIMEOUT_SECONDS));
+  }
+
+  /** {@code deadline} is a reading of {@link System#nanoTime}. */
+  void addEdit(Edit edit, long deadline) throws RegionTooBusyException {
     registerEdit(edit);
-    long deadline = System.nanoTime() + TimeUnit.SECONDS.toNanos(RegionHooks.LOCK_TIMEOUT_SECONDS);
     waitForPredecessors(edit, deadline);
     edit.predecessors = List.of();
   }
 
   private synchronized void registerEdit(Edit edit) {
     evictEdits(edit.startNanos);
-    List<Edit> predecessors = new ArrayList<>();
+    Set<Edit> predecessors = new HashSet<>();
     for (ColumnWrite column : edit.columns) {
       column.edit = edit;
       column.maxEarlierTimestamp = maxEvictedTimestamp;
@@ -106,7 +112,7 @@ final class RecentWrites {
         }
       }
     }
-    edit.predecessors = predecessors;
+    edit.predecessors = List.copyOf(predecessors);
     edits.add(edit);
   }
 
@@ -117,12 +123,15 @@ final class RecentWrites {
         && (!edits.getFirst().hasSequenceId() || isVisible(edits.getFirst()))
         && (nowNanos - edits.getFirst().startNanos > RETENTION_NANOS
             || lastWrites.size() > MAX_RETAINED_COLUMN_COUNT)) {
-      for (ColumnWrite column : edits.removeFirst().columns) {
+      Edit evicted = edits.removeFirst();
+      for (ColumnWrite column : evicted.columns) {
         if (lastWrites.remove(column.hash, column)) {
           maxEvictedTimestamp = Math.max(maxEvictedTimestamp, column.maxTimestamp);
         }
         column.predecessor = null;
       }
+      // All earlier edits have ended, and a chain of failed ones must not stay reachable.
+      evicted.predecessors = List.of();
       if (edits.isEmpty()) {
         // A map never shrinks its table.
         lastWrites = new HashMap<>();
@@ -135,19 +144,38 @@ final class RecentWrites {
     return entry != null && entry.getWriteNumber() <= mvcc.getReadPoint();
   }
 
-  /** HBase has no hook between an edit's append and its sync, so this polls. */
+  /**
+   * HBase has no hook between an edit's append and its sync, so this polls. An edit that failed may
+   * not have waited for its own predecessors, so those count too. Each is visited once, because
+   * failed edits of the same columns are reachable on exponentially many paths.
+   */
   private static void waitForPredecessors(Edit edit, long deadline) throws RegionTooBusyException {
-    for (Edit predecessor : edit.predecessors) {
-      while (!predecessor.ended && !predecessor.hasSequenceId()) {
-        if (System.nanoTime() - deadline > 0) {
-          throw new RegionTooBusyException(
-              "an earlier write to the same column did not reach the WAL within %d s"
-                  .formatted(RegionHooks.LOCK_TIMEOUT_SECONDS));
-        }
-        LockSupport.parkNanos(POLL_INTERVAL_NANOS);
+    if (edit.predecessors.isEmpty()) {
+      return;
+    }
+    Set<Edit> visited = new HashSet<>(edit.predecessors);
+    Deque<Edit> pending = new ArrayDeque<>(edit.predecessors);
+    while (!pending.isEmpty()) {
+      Edit predecessor = pending.removeFirst();
+      waitForAppend(predecessor, deadline);
+      predecessor.predecessors.stream().filter(visited::add).forEach(pending::addLast);
+    }
+  }
+
+  private static void waitForAppend(Edit edit, long deadline) throws RegionTooBusyException {
+    long startNanos = System.nanoTime();
+    while (!edit.ended && !edit.hasSequenceId()) {
+      long nowNanos = System.nanoTime();
+      if (nowNanos - deadline > 0) {
+        throw new RegionTooBusyException(
+            "an earlier write to the same column did not reach the WAL within %d s"
+                .formatted(RegionHooks.LOCK_TIMEOUT_SECONDS));
       }
-      // An edit that failed may not have waited for its own predecessors.
-      waitForPredecessors(predecessor, deadline);
+      // The interval grows, so that the handlers which wait through a WAL's stall use no CPU.
+      LockSupport.parkNanos(
+          Math.max(
+              POLL_INTERVAL_NANOS,
+              Math.min((nowNanos - startNanos) / 16, MAX_POLL_INTERVAL_NANOS)));
     }
   }
 
