@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +95,7 @@ final class CapturePass {
     if (ends.keySet().stream().allMatch(stream -> isReplayable(stream.server()))) {
       batch.enableHolding();
     }
+    Set<String> excluded = listExcludedTenants();
     PassReader reader =
         new PassReader(
             base,
@@ -104,7 +106,8 @@ final class CapturePass {
             ends,
             sampleTime,
             stream ->
-                new StreamRead(base, stream, latestTime, getUnreadOffset(stream.server()).millis()),
+                new StreamRead(
+                    base, stream, latestTime, getUnreadOffset(stream.server()).millis(), excluded),
             startReadTimer(clock));
     reads = reader.readStreams(budget, usedBytes, window);
     clockStepsMillis =
@@ -273,9 +276,7 @@ final class CapturePass {
           .putAll(read.getValue().getMarks());
       walBytes += read.getValue().getWalBytes();
     }
-    Set<String> excluded = new TreeSet<>();
-    samples.values().forEach(sample -> excluded.addAll(sample.excludedTenants()));
-    batch.addLoss(new WalSource.Loss("excluded", excluded, EXCLUSION), 0, latestTime);
+    batch.addLoss(new WalSource.Loss("excluded", listExcludedTenants(), EXCLUSION), 0, latestTime);
     Map<String, Progress> delays = new TreeMap<>();
     Progress progress = resolve(servers, cursors, delays);
     List<Slice> slices = batch.finish();
@@ -293,6 +294,13 @@ final class CapturePass {
         walBytes,
         clockError,
         batch.listHeldBatches());
+  }
+
+  /** Lists the tenants that get a loss of every time that this pass can give their entries. */
+  private Set<String> listExcludedTenants() {
+    Set<String> excluded = new HashSet<>();
+    samples.values().forEach(sample -> excluded.addAll(sample.excludedTenants()));
+    return excluded;
   }
 
   private ServerCursor advanceServer(

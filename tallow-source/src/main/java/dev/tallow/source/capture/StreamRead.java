@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,7 @@ final class StreamRead {
   private final ShardState base;
   private final long latestTime;
   private final long clockOffsetMillis;
+  private final Set<String> lostTenants;
 
   private final Map<String, ShardState.Mark> previousMarks;
   private final Map<String, ShardState.Mark> marks = new HashMap<>();
@@ -82,12 +84,21 @@ final class StreamRead {
   /**
    * Starts at the stream's cursor. It subtracts {@code clockOffsetMillis} from write times, and
    * clamps them from the cursor's time to {@code latestTime}.
+   *
+   * @param lostTenants the pass records a loss of these up to {@code latestTime}, so their cells
+   *     could never be sealed, and are skipped
    */
-  StreamRead(ShardState base, StreamId stream, long latestTime, long clockOffsetMillis) {
+  StreamRead(
+      ShardState base,
+      StreamId stream,
+      long latestTime,
+      long clockOffsetMillis,
+      Set<String> lostTenants) {
     ServerCursor.StreamCursor cursor = base.getCursor(stream);
     this.base = base;
     this.latestTime = latestTime;
     this.clockOffsetMillis = clockOffsetMillis;
+    this.lostTenants = lostTenants;
 
     this.previousMarks = base.marks().getOrDefault(stream.server(), Map.of());
     this.position = cursor.position();
@@ -101,6 +112,7 @@ final class StreamRead {
     this.base = previous.base;
     this.latestTime = previous.latestTime;
     this.clockOffsetMillis = previous.clockOffsetMillis;
+    this.lostTenants = previous.lostTenants;
 
     this.previousMarks = previous.previousMarks;
     this.position = previous.position;
@@ -210,12 +222,17 @@ final class StreamRead {
       return;
     }
     lastTime = advanceTime(lastTime, entry, clockOffsetMillis, latestTime);
+    if (entry.payload() instanceof WalEntry.Cells) {
+      replayedTime = advanceTime(replayedTime, entry, clockOffsetMillis, latestTime);
+      if (lostTenants.contains(entry.tenant())) {
+        return;
+      }
+    }
     // A tenant that was not on this server may be resolved beyond the stream.
     long time = Math.max(lastTime, base.getProgress(entry.tenant()).time() + 1);
     TenantEntries target =
         tenants.computeIfAbsent(entry.tenant(), tenant -> new TenantEntries(heldStart == null));
     if (entry.payload() instanceof WalEntry.Cells cells) {
-      replayedTime = advanceTime(replayedTime, entry, clockOffsetMillis, latestTime);
       differsFromReplay |= replayedTime != time;
       target.cells.append(epochKey, time, entry.sequenceId(), cells.cells());
       target.spans.merge(

@@ -40,6 +40,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -67,6 +68,7 @@ public final class BatchCollector {
   private final Map<String, Stall> sealedTimesByTenant = new ConcurrentHashMap<>();
   private final Map<String, Stall> stalls = new HashMap<>();
   private final Map<String, OpeningBarriers> barriersByTenant = new HashMap<>();
+  private final ExclusionLosses exclusionLosses = new ExclusionLosses();
   private @Nullable Future<SealedTimes> startedRead;
   private long observationTime;
 
@@ -152,10 +154,12 @@ public final class BatchCollector {
   private Future<SealedTimes> startRead() throws IOException {
     long startTime = clock.millis();
     Map<String, ListenableFuture<SealedTime>> reads = new HashMap<>();
-    groupByTenant(shard.getState().slices().stream())
-        .forEach(
-            (tenant, slices) ->
-                reads.put(tenant, Futures.submit(() -> readSealedTime(tenant, slices), readers)));
+    Map<String, List<Slice>> slicesByTenant = groupByTenant(shard.getState().slices().stream());
+    Predicate<String> isIncluded = name -> SelectionSettings.isIncluded(settings.get(), name);
+    slicesByTenant.keySet().removeAll(exclusionLosses.selectSkipped(slicesByTenant, isIncluded));
+    slicesByTenant.forEach(
+        (tenant, slices) ->
+            reads.put(tenant, Futures.submit(() -> readSealedTime(tenant, slices), readers)));
     return Futures.whenAllComplete(reads.values())
         .call(
             () -> {
@@ -175,6 +179,7 @@ public final class BatchCollector {
     CaptureView view = shards.updateView();
     ShardState state = view.getState(shard);
     Set<String> removedIds = new TreeSet<>();
+    List<Slice> mergedLosses = new ArrayList<>();
     Map<String, Long> collectedTo = new TreeMap<>();
     Map<String, List<Slice>> slicesByTenant = groupByTenant(state.slices().stream());
     for (Map.Entry<String, List<Slice>> entry : slicesByTenant.entrySet()) {
@@ -183,7 +188,8 @@ public final class BatchCollector {
       SealedTime sealed = sealedTimes.byTenant().getOrDefault(tenant, SealedTime.UNKNOWN);
       long sealedTo = limitToOrderedTime(tenant, view, timeline, sealed.unneededTo());
       long collectableTime = timeline.getCollectableTime(sealedTo);
-      long waitTime = view.getProgress(tenant).time();
+      long resolvedTime = view.getProgress(tenant).time();
+      long waitTime = resolvedTime;
       for (Slice slice : entry.getValue()) {
         waitTime = Math.min(waitTime, timeline.getFirstTimeAfter(slice, sealedTo));
         if (timeline.getLastTime(slice) <= collectableTime
@@ -193,6 +199,7 @@ public final class BatchCollector {
           collectedTo.put(tenant, Math.min(collectableTime, sealed.sealedTo()));
         }
       }
+      mergedLosses.addAll(ExclusionLosses.mergeLosses(entry.getValue(), resolvedTime, removedIds));
       Stall current = new Stall(Math.max(sealedTo, waitTime), clock.millis());
       stalls.merge(tenant, current, (old, now) -> old.logTime() == now.logTime() ? old : now);
     }
@@ -201,7 +208,7 @@ public final class BatchCollector {
     sealedTimesByTenant.keySet().retainAll(slicesByTenant.keySet());
     return removedIds.isEmpty()
         ? state
-        : shard.commit(state, new ShardChange.Replace(removedIds, List.of(), collectedTo));
+        : shard.commit(state, new ShardChange.Replace(removedIds, mergedLosses, collectedTo));
   }
 
   /**

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -100,7 +101,7 @@ class PassReaderTest {
         batches,
         Map.of(STREAM, END),
         1_000,
-        stream -> new StreamRead(ShardState.EMPTY, stream, 1_000, 0),
+        stream -> new StreamRead(ShardState.EMPTY, stream, 1_000, 0, Set.of()),
         () -> hasTimeLeft);
   }
 

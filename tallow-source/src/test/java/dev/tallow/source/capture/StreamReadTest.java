@@ -21,7 +21,8 @@ class StreamReadTest {
 
   private static List<Slice.Marker> readMarkers(
       WalEntry.Payload first, List<WalSource.Loss> losses) {
-    StreamRead read = new StreamRead(ShardState.EMPTY, new StreamId("server", "wal"), 1_000, 0);
+    StreamRead read =
+        new StreamRead(ShardState.EMPTY, new StreamId("server", "wal"), 1_000, 0, Set.of());
     read.append(
         new WalSource.Read(
             List.of(

@@ -25,11 +25,13 @@ import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.InstantSource;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -118,6 +120,61 @@ class BatchCollectorTest {
     queue.discard(4_000, false);
     commitPass(shard, 4_000);
     collector.runOnce(ShardCapture.Outcome.OUT_OF_SPACE);
+    assertThat(shard.getState().slices()).isEmpty();
+  }
+
+  @Test
+  void lossesOfExcludedNamespacesCostBoundedMemoryAndCalls(@TempDir Path directory)
+      throws IOException {
+    Settings settings =
+        new Settings(Map.of("log.cap", "1GB", "capture.shards", "1", "namespaces.include", "x"));
+    Storage storage = Storages.open(new FileObjectStore(directory));
+    Shards shards = Shards.open(storage, () -> settings);
+    Shard shard = shards.listShards().get(0);
+    Set<String> readNamespaces = new HashSet<>();
+    WalSource source =
+        Reflection.newProxy(
+            WalSource.class,
+            (proxy, method, arguments) -> {
+              readNamespaces.add((String) arguments[0]);
+              return OptionalLong.empty();
+            });
+    Spool spool = new CappedSpool(storage, () -> settings, CLOCK);
+    BatchCollector collector =
+        new BatchCollector(shards, shard, spool, source, () -> settings, CLOCK, Runnable::run);
+    Gap gap = new Gap(Gap.Cause.OPERATOR, "excluded");
+    List<String> namespaces = IntStream.range(0, 100).mapToObj(index -> "n" + index).toList();
+    long resolvedTime = 10;
+    long lastTime = 50;
+
+    for (long time = resolvedTime + 1; time <= lastTime; time++) {
+      var range = new Slice.LostRange(resolvedTime + 1, time, gap);
+      commitPass(
+          shard,
+          resolvedTime,
+          namespaces.stream()
+              .map(name -> new Slice(name + range, name, List.of(), List.of(), null, range))
+              .toArray(Slice[]::new));
+      readNamespaces.clear();
+      collector.runOnce(ShardCapture.Outcome.OUT_OF_SPACE);
+
+      assertThat(readNamespaces).hasSize(ExclusionLosses.MAX_READ_COUNT);
+      assertThat(shard.getState().slices())
+          .hasSizeLessThan(namespaces.size() * ExclusionLosses.MIN_MERGED_COUNT);
+    }
+
+    for (String namespace : namespaces) {
+      Timeline timeline = new Timeline(shards.refresh().listSlices(namespace));
+      for (long time = resolvedTime; time < lastTime; time++) {
+        assertThat(SealPlan.findLoss(timeline, time).orElseThrow().firstTime()).isEqualTo(time + 1);
+      }
+      assertThat(SealPlan.findLoss(timeline, lastTime)).isEmpty();
+    }
+    commitPass(shard, lastTime);
+    shards.refresh();
+    for (int count = 0; count < namespaces.size(); count += ExclusionLosses.MAX_READ_COUNT) {
+      collector.runOnce(ShardCapture.Outcome.OUT_OF_SPACE);
+    }
     assertThat(shard.getState().slices()).isEmpty();
   }
 

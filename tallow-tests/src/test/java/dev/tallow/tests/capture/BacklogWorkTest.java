@@ -84,6 +84,26 @@ class BacklogWorkTest {
   }
 
   @Test
+  void cellsOfAnExcludedNamespaceAreReplacedByItsLoss() throws Exception {
+    Run run = new Run(directory, START_TIME + 5_000);
+    run.source.setExcludedTenants(Set.of("tenant0"));
+
+    for (ShardSteps steps : run.shardSteps) {
+      steps.runStep();
+    }
+
+    assertThat(run.shards.refresh().listSlices("tenant0"))
+        .allMatch(slice -> slice.extent() == null)
+        .anyMatch(
+            slice ->
+                slice.lostRange() != null
+                    && slice.lostRange().firstTime() <= START_TIME
+                    && slice.lostRange().lastTime() >= run.time);
+    assertThat(run.shards.getView().listSlices("tenant1"))
+        .anyMatch(slice -> slice.getRawBytes() > 0);
+  }
+
+  @Test
   void slowPassesCatchUpUnderASmallCap() throws Exception {
     long passMillis = 5_000;
     Run run = new Run(directory, START_TIME + 80_000);

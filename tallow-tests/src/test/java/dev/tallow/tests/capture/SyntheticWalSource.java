@@ -43,6 +43,7 @@ final class SyntheticWalSource implements WalSource {
   private volatile long endTime = Long.MAX_VALUE;
   private volatile Consumer<String> readListener = server -> {};
   private volatile Set<String> heldTenants = Set.of();
+  private volatile Set<String> excludedTenants = Set.of();
   private volatile boolean journalServers;
 
   private record Region(String tenant, RegionEpoch epoch) {}
@@ -141,7 +142,12 @@ final class SyntheticWalSource implements WalSource {
   public Sample sample(String server) {
     network.awaitRoundTrips(2);
     WalPosition end = new WalPosition(server, countEntries(servers.get(server)) * ENTRY_BYTES);
-    return new Sample(Map.of(STREAM, end), false, heldTenants, List.of());
+    return new Sample(Map.of(STREAM, end), false, heldTenants, List.of(), excludedTenants, null, 0);
+  }
+
+  /** Sets the namespaces that every server reports as running without the plugin's hooks. */
+  void setExcludedTenants(Set<String> tenants) {
+    excludedTenants = tenants;
   }
 
   @Override
