@@ -21,6 +21,7 @@ public enum PrivateField {
   TRACKER_RESULT_VERSIONS(
       "regionserver.querymatcher.NewVersionBehaviorTracker", "resultMaxVersions"),
   TRUNCATION_PRESERVES_SPLITS("master.procedure.TruncateTableProcedure", "preserveSplits"),
+  WAL_WRITER("regionserver.wal.AbstractFSWAL", "writer"),
   WRITES_ENABLED("regionserver.HRegion$WriteState", "writesEnabled");
 
   private final String className;

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Calls the plugin's RPCs over a connection of its own, which has short timeouts. */
 final class SampleClient implements Closeable {
-  private static final int TIMEOUT_MILLIS = 4_000;
+  private static final int TIMEOUT_MILLIS = Math.toIntExact(SampleService.TIMEOUT.toMillis());
 
   private final Configuration configuration;
   private @Nullable Connection connection;

@@ -29,7 +29,10 @@ public final class DrainService {
     Hook.runGuarded(
         () -> {
           if (PluginLinkage.findSourceFault().isEmpty()) {
-            result.add(Method.RPC.createService(request -> answerRequest(listDrained)));
+            BoundedCalls calls = new BoundedCalls("a read of the fences", SampleService.TIMEOUT);
+            result.add(
+                Method.RPC.createService(
+                    request -> calls.runCall(() -> answerRequest(listDrained))));
           }
         },
         cause -> {});

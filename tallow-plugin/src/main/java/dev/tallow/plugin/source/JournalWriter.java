@@ -41,7 +41,8 @@ final class JournalWriter {
     boolean durable = writer.write(write);
     if (!durable && !fence.isFenced() && !writer.isDisabled()) {
       long count = setFlag();
-      writer.write(control -> clearFlag(count));
+      // If the queue is full, the flag stays until the next overdue record has been written.
+      writer.submitWrite(control -> clearFlag(count));
       waitForHdfsFlag();
     }
     return durable;

@@ -1,7 +1,9 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.util.Queue;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -10,14 +12,15 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.QuotaExceededException;
 import org.apache.hadoop.ipc.RemoteException;
+import org.apache.hbase.thirdparty.com.google.common.base.Suppliers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,7 +32,9 @@ import org.slf4j.LoggerFactory;
  * <p>A hook waits for its write only until a deadline, or until HDFS reports an exhausted quota,
  * which waiting does not cure. After that HBase proceeds, the write is retried until it succeeds,
  * and a flag outside the spool says that the process is backlogged. No sample succeeds meanwhile,
- * and a process that dies with the flag set counts as a loss.
+ * and a process that dies with the flag set counts as a loss. Later hooks do not wait until a write
+ * has completed again. From then on they do, so they cannot outpace the writer and prolong the
+ * backlog.
  *
  * <p>The writer runs until the process exits. HBase stops its coprocessors at the start of a
  * shutdown, and goes on rolling WALs, opening regions and accepting writes afterwards.
@@ -42,6 +47,7 @@ final class RecordWriter {
   private static final long MAX_WAIT_MILLIS = 50_000;
 
   private static final long READ_DEADLINE_MILLIS = 3_000;
+  private static final long FLAG_DEADLINE_MILLIS = 1_000;
   private static final long WAIT_STEP_MILLIS = 500;
   private static final long RETRY_MILLIS = 500;
   private static final int MAX_PENDING_WRITES = 10_000;
@@ -64,13 +70,18 @@ final class RecordWriter {
   private final ScheduledExecutorService pollExecutor = createExecutor("tallow-kill-switch");
   private volatile Consumer<ClusterFlags.State> flagListener = state -> {};
   private volatile boolean disabled;
-  private volatile boolean flagOutdated;
   private volatile boolean spoolFull;
   private volatile boolean readOverdue;
-  private final AtomicLong completedCount = new AtomicLong();
-  private int pendingCount;
-  private boolean backlogged;
-  private boolean overflowed;
+  private final WriteBacklog backlog;
+  private final Queue<Runnable> queries = new ConcurrentLinkedQueue<>();
+
+  /** The number of the last write in the queue. Guarded by this writer. */
+  private long lastNumber;
+
+  /** The queued loss that will follow every write dropped so far. Guarded by this writer. */
+  private @Nullable QueuedWrite overflowLoss;
+
+  private record QueuedWrite(long number, Future<?> result) {}
 
   RecordWriter(
       Configuration configuration,
@@ -100,6 +111,7 @@ final class RecordWriter {
     this.process = process;
     this.lossFactory = lossFactory;
     this.flags = new ClusterFlags(configuration);
+    this.backlog = new WriteBacklog(flags, process);
     this.continuity = new SpoolContinuity(flags, process, repair);
     this.writeFences = new WriteFences(flags, this::isDisabled);
     writeFences.tryReadFences();
@@ -123,7 +135,7 @@ final class RecordWriter {
   /** Postpones the next poll if an agent has just found the flags that the last one found. */
   void confirmFlags(String digest) {
     // The poll also repairs the backlog flag.
-    if (!flagOutdated) {
+    if (!backlog.isFlagOutdated()) {
       pollSchedule.confirmDigest(digest);
     }
   }
@@ -141,32 +153,77 @@ final class RecordWriter {
     return disabled;
   }
 
-  /** Returns whether the write became durable before the deadline. */
+  /**
+   * Returns whether the write became durable before the deadline. Otherwise it returns after an
+   * attempt to set the backlog flag, which lasts as long as HBase's own calls to the NameNode.
+   */
   boolean write(Write write) {
-    Future<?> result;
-    boolean wait;
+    boolean durable = waitForWrite(write);
+    if (!durable) {
+      backlog.updateFlag().join();
+    }
+    return durable;
+  }
+
+  /**
+   * As {@link #write}, with a deadline for the flag too. It is for a client's write, which needs no
+   * NameNode; the caller must store other evidence if this returns false.
+   */
+  boolean writeWithinDeadline(Write write) {
+    boolean wasStalled = backlog.isStalled();
+    boolean durable = waitForWrite(write);
+    if (!durable) {
+      try {
+        waitForResult(
+            backlog.updateFlag(), wasStalled ? 0 : FLAG_DEADLINE_MILLIS, () -> 0, () -> false);
+      } catch (ExecutionException | TimeoutException e) {
+        LOG.debug("The backlog flag of {} missed its deadline", process, e);
+      }
+    }
+    return durable;
+  }
+
+  /** Queues a write on which no change of HBase depends. Returns false if the queue is full. */
+  synchronized boolean submitWrite(Write write) {
+    if (isQueueFull()) {
+      return false;
+    }
+    enqueue(write);
+    return true;
+  }
+
+  private boolean waitForWrite(Write write) {
+    QueuedWrite queued;
     synchronized (this) {
-      if (pendingCount >= MAX_PENDING_WRITES) {
-        overflowed = true;
-        markBacklogged();
+      if (isQueueFull()) {
+        recordOverflow();
         return false;
       }
-      result = enqueue(write);
-      wait = !backlogged && !disabled;
+      queued = enqueue(write);
     }
+    boolean waits = !backlog.isStalled() && !disabled;
     try {
-      waitForResult(result, wait ? DEADLINE_MILLIS : 0, completedCount::get, () -> spoolFull);
+      waitForResult(
+          queued.result(),
+          waits ? DEADLINE_MILLIS : 0,
+          backlog::getCompletedNumber,
+          () -> spoolFull);
       return true;
     } catch (ExecutionException | TimeoutException e) {
       LOG.debug("A record of {} missed its deadline", process, e);
     }
-    markBacklogged();
+    if (!hasSuccessor()) {
+      backlog.markOverdue(queued.number());
+    }
+    if (waits) {
+      backlog.markStalled(queued.number());
+    }
     return false;
   }
 
   /** Whether a record is overdue, and HDFS has neither it nor the backlog flag. */
-  synchronized boolean isBacklogUnflagged() {
-    return backlogged && flagOutdated;
+  boolean isBacklogUnflagged() {
+    return backlog.isUnflagged();
   }
 
   /**
@@ -174,7 +231,7 @@ final class RecordWriter {
    * it succeeded in time, and the backlog flag stalls capture until those writes are durable.
    */
   boolean readWhileBacklogged(Write read) {
-    if (disabled || flagOutdated || readOverdue) {
+    if (disabled || backlog.isFlagOutdated() || readOverdue) {
       return false;
     }
     Future<?> result =
@@ -195,28 +252,48 @@ final class RecordWriter {
     return false;
   }
 
-  /** Runs {@code query} on the writer's thread, after every earlier write. */
+  /**
+   * Runs {@code query} on the writer's thread, after every write whose hook has returned. It passes
+   * the writes whose hooks still wait, as if those had not begun, so a burst of them delays no
+   * sample.
+   */
   <T> T callAfterWrites(Callable<T> query) throws IOException {
     // A check just after the kill switch was cleared must not wait for the next poll.
     if (disabled && !flags.isDisabled()) {
       disabled = false;
     }
-    synchronized (this) {
-      if (disabled || backlogged) {
-        throw new IOException(
-            disabled
-                ? "the plugin's kill switch is set"
-                : "the plugin on " + process + " cannot write to the spool; see that server's log");
-      }
-    }
-    FutureTask<T> task = new FutureTask<>(query);
-    writeExecutor.execute(task);
+    requireNoBacklog();
+    FutureTask<T> task =
+        new FutureTask<>(
+            () -> {
+              requireNoBacklog();
+              return query.call();
+            });
+    queries.add(task);
+    writeExecutor.execute(this::runQueries);
     try {
-      return waitForResult(task, DEADLINE_MILLIS, completedCount::get, () -> spoolFull);
+      return waitForResult(task, DEADLINE_MILLIS, () -> 0, () -> spoolFull);
     } catch (ExecutionException | TimeoutException e) {
       task.cancel(false);
-      markBacklogged();
       throw new IOException("the plugin on " + process + " cannot use the spool: " + e, e);
+    }
+  }
+
+  private void requireNoBacklog() throws IOException {
+    if (disabled || backlog.isBacklogged()) {
+      throw new IOException(
+          disabled
+              ? "the plugin's kill switch is set"
+              : "the plugin on " + process + " cannot write to the spool; see that server's log");
+    }
+  }
+
+  /**
+   * Leaves the queries that arrive meanwhile to the next call, so they cannot starve the writes.
+   */
+  private void runQueries() {
+    for (int count = queries.size(); count > 0; count--) {
+      queries.remove().run();
     }
   }
 
@@ -257,10 +334,15 @@ final class RecordWriter {
     }
   }
 
-  private synchronized Future<?> enqueue(Write write) {
+  private boolean isQueueFull() {
+    return lastNumber - backlog.getCompletedNumber() >= MAX_PENDING_WRITES;
+  }
+
+  private synchronized QueuedWrite enqueue(Write write) {
     Future<?> result =
         writeExecutor.submit(
             () -> {
+              runQueries();
               runWithRetries(
                   control -> {
                     continuity.incrementCounter(control);
@@ -271,11 +353,11 @@ final class RecordWriter {
                     continuity.incrementCounter(control);
                     continuity.copyCounter();
                   });
-              finishWrite();
+              backlog.completeWrite();
+              backlog.updateFlag().join();
               return null;
             });
-    pendingCount++;
-    return result;
+    return new QueuedWrite(++lastNumber, result);
   }
 
   /** Fails on a master that has a successor. */
@@ -317,39 +399,16 @@ final class RecordWriter {
     return cause instanceof QuotaExceededException;
   }
 
-  private synchronized void finishWrite() {
-    completedCount.incrementAndGet();
-    if (--pendingCount > 0) {
-      return;
+  /** Keeps the process backlogged until a loss that begins after the dropped write is durable. */
+  private synchronized void recordOverflow() {
+    // A loss at the end of a full queue has not begun. Anywhere else, it precedes later writes.
+    if (overflowLoss == null || overflowLoss.number() < lastNumber) {
+      String cause = "more than " + MAX_PENDING_WRITES + " records awaited the spool";
+      Supplier<Write> loss = Suppliers.memoize(() -> lossFactory.apply(cause));
+      overflowLoss = enqueue(control -> loss.get().run(control));
     }
-    if (overflowed) {
-      overflowed = false;
-      enqueue(lossFactory.apply("more than " + MAX_PENDING_WRITES + " records awaited the spool"));
-    } else if (backlogged) {
-      backlogged = false;
-      updateBacklogFlag();
-    }
-  }
-
-  private synchronized void markBacklogged() {
-    if (!backlogged && pendingCount > 0 && !hasSuccessor()) {
-      backlogged = true;
-      updateBacklogFlag();
-    }
-  }
-
-  /** A missing flag would hide a loss and a stale one would invent it, so a failure is retried. */
-  private synchronized void updateBacklogFlag() {
-    try {
-      if (backlogged) {
-        flags.markBacklogged(process);
-      } else {
-        flags.clearBacklogged(process);
-      }
-      flagOutdated = false;
-    } catch (IOException | RuntimeException e) {
-      flagOutdated = true;
-      LOG.error("Tallow cannot update the backlog flag of {} and will retry", process, e);
+    if (!hasSuccessor()) {
+      backlog.markOverdue(overflowLoss.number());
     }
   }
 
@@ -357,9 +416,7 @@ final class RecordWriter {
     if (!pollSchedule.startPollIfDue()) {
       return;
     }
-    if (flagOutdated) {
-      updateBacklogFlag();
-    }
+    backlog.updateFlag().join();
     try {
       ClusterFlags.State state = writeFences.pollFlags();
       if (state.disabled() && !disabled) {

@@ -6,10 +6,12 @@ import dev.tallow.plugin.PluginLinkage;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
 import java.util.function.Supplier;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.Server;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The coprocessor RPC that returns a {@link ServerSample}. */
 public final class SampleService {
+  /** How long a caller waits for a reply, and so how long a request may occupy an RPC handler. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(4);
+
   /** Initialized on first use, where a failure is caught. */
   private static final class Method {
     static final BinaryRpc RPC = new BinaryRpc("TallowSource", "GetSample");
@@ -63,14 +68,21 @@ public final class SampleService {
   static List<Service> createServices(Supplier<Server> server, Sampler sampler) {
     List<Service> services = new ArrayList<>();
     Hook.runGuarded(
-        () ->
-            services.add(
-                Method.RPC.createService(request -> answerRequest(request, server, sampler))),
+        () -> {
+          BoundedCalls calls = new BoundedCalls("a sample", TIMEOUT);
+          services.add(
+              Method.RPC.createService(request -> answerRequest(request, server, sampler, calls)));
+        },
         cause -> {});
     return services;
   }
 
-  private static byte[] answerRequest(byte[] request, Supplier<Server> server, Sampler sampler)
+  /**
+   * A timeout is no {@link DoNotRetryIOException}, so agents take it for silence, and may sample
+   * the server from storage.
+   */
+  private static byte[] answerRequest(
+      byte[] request, Supplier<Server> server, Sampler sampler, BoundedCalls calls)
       throws IOException {
     long startTime = System.currentTimeMillis();
     Pass pass =
@@ -80,22 +92,29 @@ public final class SampleService {
     if (fault.isPresent() && purpose == Purpose.CAPTURE) {
       throw new DoNotRetryIOException(fault.get());
     }
+    if (fault.isEmpty() && purpose != Purpose.CLOCK) {
+      return calls.runCall(() -> encodeSample(() -> sampler.takeSample(purpose, pass), startTime));
+    }
+    return encodeSample(
+        () ->
+            new ServerSample(
+                server.get().getServerName().getServerName(),
+                List.of(),
+                0,
+                Set.of(),
+                List.of(),
+                fault.map(Set::of).orElse(Set.of()),
+                0,
+                Set.of(),
+                System.currentTimeMillis()),
+        startTime);
+  }
+
+  private static byte[] encodeSample(Callable<ServerSample> source, long startTime)
+      throws DoNotRetryIOException {
     try {
-      ServerSample sample =
-          fault.isEmpty() && purpose != Purpose.CLOCK
-              ? sampler.takeSample(purpose, pass)
-              : new ServerSample(
-                  server.get().getServerName().getServerName(),
-                  List.of(),
-                  0,
-                  Set.of(),
-                  List.of(),
-                  fault.map(Set::of).orElse(Set.of()),
-                  0,
-                  Set.of(),
-                  System.currentTimeMillis());
-      return RecordCodec.encode(sample.withStartTime(startTime)::write);
-    } catch (IOException | RuntimeException | Error e) {
+      return RecordCodec.encode(source.call().withStartTime(startTime)::write);
+    } catch (Exception | Error e) {
       throw new DoNotRetryIOException(e.toString(), e);
     }
   }

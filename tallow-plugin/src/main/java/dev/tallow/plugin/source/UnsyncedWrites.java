@@ -1,8 +1,10 @@
 package dev.tallow.plugin.source;
 
+import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 
@@ -14,6 +16,7 @@ final class UnsyncedWrites {
   private final WalTails tails;
   private final RecordWriter writer;
   private final boolean hsyncByDefault;
+  private final Set<String> submittedTenants = ConcurrentHashMap.newKeySet();
   private final Set<String> recordedTenants = ConcurrentHashMap.newKeySet();
 
   UnsyncedWrites(Configuration configuration, WalTails tails, RecordWriter writer) {
@@ -25,15 +28,25 @@ final class UnsyncedWrites {
     }
   }
 
-  /** Must precede the acknowledgement of {@code mutation}. Only a tenant's first writes wait. */
+  /**
+   * Must precede HBase's choice of the sync for {@code mutation}. No write waits for the spool:
+   * until its tenant's marker is durable, it is synced to disk itself.
+   */
   void trackMutation(Mutation mutation, HRegion region) {
     if (!hsyncByDefault) {
       return;
     }
     String tenant = region.getRegionInfo().getTable().getNamespaceAsString();
     if (!recordedTenants.contains(tenant) && !WriteDurability.requestsHsync(mutation, region)) {
-      writer.write(control -> tails.addUnsyncedTenant(tenant));
-      recordedTenants.add(tenant);
+      mutation.setDurability(Durability.FSYNC_WAL);
+      if (submittedTenants.add(tenant) && !writer.submitWrite(control -> recordTenant(tenant))) {
+        submittedTenants.remove(tenant);
+      }
     }
+  }
+
+  private void recordTenant(String tenant) throws IOException {
+    tails.addUnsyncedTenant(tenant);
+    recordedTenants.add(tenant);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.PrivateField;
 import java.io.IOException;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -12,6 +13,7 @@ import org.apache.hadoop.hbase.regionserver.wal.AbstractFSWAL;
 import org.apache.hadoop.hbase.regionserver.wal.AsyncFSWAL;
 import org.apache.hadoop.hbase.regionserver.wal.WALActionsListener;
 import org.apache.hadoop.hbase.wal.WAL;
+import org.apache.hadoop.hbase.wal.WALProvider;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -182,7 +184,36 @@ final class WalTracker implements WALActionsListener {
         activeFile.get(), () -> WalFileName.parse(currentPath.getName()));
   }
 
+  /** Waits for a roll only while that replaces the writer. */
   WalOffset getSyncedOffset() throws IOException {
+    WalOffset offset = findOffsetBetweenRolls();
+    return offset == null ? readOffsetUnderRollLock() : offset;
+  }
+
+  /**
+   * HBase holds its roll lock while it creates the next file, which takes a minute with a silent
+   * DataNode, and goes on using the current writer. It closes or replaces that writer only between
+   * {@link #preLogRoll} and {@link #postLogRoll}, or after {@link #logCloseRequested}. So the
+   * length belongs to the active file if neither period has begun by the end of the read.
+   */
+  private @Nullable WalOffset findOffsetBetweenRolls() throws IOException {
+    WalLinks.Link link = lastLink;
+    WalFileName file = activeFile.get();
+    if (file == null || (link != null && !link.file().equals(file))) {
+      return null;
+    }
+    try {
+      if (PrivateField.WAL_WRITER.getField().get(wal) instanceof WALProvider.WriterBase current) {
+        long length = current.getSyncedLength();
+        return Objects.equals(link, lastLink) && !closed ? new WalOffset(file, length) : null;
+      }
+      return null;
+    } catch (ReflectiveOperationException e) {
+      throw new IOException("cannot read the writer of WAL " + wal, e);
+    }
+  }
+
+  private WalOffset readOffsetUnderRollLock() throws IOException {
     // The length is absent if the WAL rolled between the two calls, or is closed.
     for (int attempt = 0; attempt < 10; attempt++) {
       Path path = wal.getCurrentFileName();

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RecordWriterTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -42,7 +41,6 @@ class RecordWriterTest {
 
   /** Otherwise hooks that outpace the NameNode prolong the backlog, which stalls capture. */
   @Test
-  @ExpectedToFail(value = "no hook waits during a backlog", withExceptions = AssertionError.class)
   void hookWaitsForABacklogThatMakesProgress(@TempDir File directory) throws Exception {
     RecordWriter writer =
         new RecordWriter(

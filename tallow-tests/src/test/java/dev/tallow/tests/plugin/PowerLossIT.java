@@ -1,12 +1,15 @@
 package dev.tallow.tests.plugin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
+import dev.tallow.plugin.source.ClusterFlags;
+import dev.tallow.plugin.source.WalTails;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -15,11 +18,15 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
@@ -105,7 +112,15 @@ class PowerLossIT {
     rig.putValue(rig.createTenant("synced", 1), "value");
     TableName unsynced = rig.createTenant("unsynced", 1);
     try (Table client = rig.openTable(unsynced)) {
-      client.put(SourceRig.createPut("row", 1, "value").setDurability(Durability.SYNC_WAL));
+      Put put = SourceRig.createPut("row", 1, "value").setDurability(Durability.SYNC_WAL);
+      // The plugin syncs a tenant's writes to disk until it has recorded that they override that.
+      client.put(put);
+      String server = Iterables.getOnlyElement(rig.admin.getRegionServers()).getServerName();
+      WalTails tails = new ClusterFlags(rig.site.getConfiguration()).getWalLinks(server).getTails();
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(tails::findUnsyncedTenants, Optional.of(Set.of("unsynced"))::equals);
+      client.put(put);
     }
 
     killSite();
