@@ -76,7 +76,11 @@ class LateDeletionTest {
 
   @Test
   void erasureStopsIfTheOlderCopyPrecedesItsTrash() throws Exception {
-    createEraser(replaceBefore("createTrashDirectory", "")).eraseTenant(TENANT);
+    Eraser eraser = createEraser(replaceBefore("createTrashDirectory", ""));
+
+    assertThatIOException()
+        .isThrownBy(() -> eraser.eraseTenant(TENANT))
+        .withMessageContaining("may still have its backups");
 
     assertOlderCopyIsWhole();
   }
