@@ -138,7 +138,8 @@ public final class GroupLogs {
 
   /** Returns the name of a new log that only this process appends to. */
   String createLogName(String process) {
-    String log = process + "." + Long.toHexString(drawId());
+    // HDFS allows no colon in a name, and a slash would make a subdirectory.
+    String log = process.replace(":", "%3A").replace("/", "%2F") + "." + Long.toHexString(drawId());
     ownLogs.add(log);
     return log;
   }
@@ -154,7 +155,9 @@ public final class GroupLogs {
 
   /** Returns the process that appends to {@code log}. */
   public static String parseAuthor(String log) {
-    return log.substring(0, Math.max(0, log.lastIndexOf('.')));
+    return log.substring(0, Math.max(0, log.lastIndexOf('.')))
+        .replace("%3A", ":")
+        .replace("%2F", "/");
   }
 
   /**

@@ -74,6 +74,17 @@ class FrameReceiverTest {
     fixture.time.addAndGet(1_000);
   }
 
+  @Test
+  void groupLogOfAnyNodeNameIsOneValidHdfsName() {
+    String process = "rack/backup1:7420";
+    String log =
+        new FrameReceiver(fixture.repository, process, name -> true, fixture.clock, Runnable::run)
+            .getLogName();
+
+    assertThat(log).doesNotContain(":", "/");
+    assertThat(GroupLogs.parseAuthor(log)).isEqualTo(process);
+  }
+
   /** All times are relative to the end of the full's log. */
   private LogFrame createFrame(
       long from, long to, List<Long> writeTimes, TimedOperation... operations) {
