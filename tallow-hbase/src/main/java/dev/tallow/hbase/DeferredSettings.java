@@ -3,12 +3,21 @@ package dev.tallow.hbase;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.plugin.QuotasAndGrants;
+import dev.tallow.plugin.standby.AppliedPurge;
+import dev.tallow.plugin.standby.Fence;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.MasterProtos.SetQuotaRequest;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -18,6 +27,9 @@ import org.slf4j.LoggerFactory;
 public final class DeferredSettings {
   private static final String QUOTAS_KEY = "tallow.deferred.quotas";
   private static final String GRANTS_KEY = "tallow.deferred.grants";
+
+  /** Never in the log; see {@link #includeSpaceLimits}. */
+  private static final String SPACE_LIMITS_KEY = Fence.SPACE_LIMITS_PROPERTY;
 
   private DeferredSettings() {}
 
@@ -35,23 +47,94 @@ public final class DeferredSettings {
 
   /**
    * Applies the deferred quotas of {@code namespace}, if the cluster has quotas, and returns the
-   * properties that the namespace should have afterwards.
+   * properties that the namespace should have afterwards. While the copy has tombstones that the
+   * previous primary had purged, its space limits wait for {@link #applySpaceLimits}.
    */
   public static Map<String, String> applyQuotas(Admin admin, String namespace) throws IOException {
     Map<String, String> properties =
         new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration());
     Map<String, String> remaining = new TreeMap<>(properties);
-    List<String> warnings =
-        NamespaceSettingsConverter.applyQuotasAndGrants(
-            admin,
-            new NamespaceSettings(
-                Map.of(), removeValue(remaining, QUOTAS_KEY, Cell.EMPTY), Cell.EMPTY),
-            NamespaceSettingsConverter.createTarget(admin, namespace));
+    byte[] quotas = removeValue(remaining, QUOTAS_KEY, Cell.EMPTY);
+    byte[] spaceLimits = filterQuotas(quotas, SetQuotaRequest::hasSpaceLimit);
+    if (spaceLimits.length > 0
+        && QuotasAndGrants.hasQuotas(admin)
+        && !AppliedPurge.listTables(admin.getConnection(), namespace).isEmpty()) {
+      putValue(remaining, SPACE_LIMITS_KEY, spaceLimits);
+      quotas = filterQuotas(quotas, quota -> !quota.hasSpaceLimit());
+    }
+    List<String> warnings = setQuotas(admin, namespace, quotas);
     warnings.forEach(
         warning ->
             LoggerFactory.getLogger(DeferredSettings.class)
                 .warn("standby of {}: {}", namespace, warning));
     return warnings.isEmpty() ? remaining : properties;
+  }
+
+  public static boolean hasSpaceLimits(NamespaceDescriptor namespace) {
+    return namespace.getConfigurationValue(SPACE_LIMITS_KEY) != null;
+  }
+
+  /** Applies the space limits that {@link #applyQuotas} has left, unless others replaced them. */
+  public static void applySpaceLimits(Admin admin, String namespace) throws IOException {
+    byte[] limits =
+        removeSpaceLimits(
+            new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration()),
+            QuotasAndGrants.readQuotas(admin, namespace));
+    setQuotas(admin, namespace, limits);
+    Map<String, String> properties =
+        new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration());
+    properties.remove(SPACE_LIMITS_KEY);
+    NamespaceSettingsConverter.setProperties(admin, namespace, properties);
+  }
+
+  /** Returns a primary's settings as if its space limits were in effect, for its backups. */
+  public static NamespaceSettings includeSpaceLimits(NamespaceSettings primary) throws IOException {
+    Map<String, String> remaining = new TreeMap<>(primary.properties());
+    byte[] limits = removeSpaceLimits(remaining, primary.quotas());
+    return new NamespaceSettings(
+        remaining, Bytes.add(primary.quotas(), limits), primary.permissions());
+  }
+
+  /** Returns the deferred limits of the namespace and the tables that have none in effect. */
+  private static byte[] removeSpaceLimits(Map<String, String> properties, byte[] currentQuotas)
+      throws IOException {
+    byte[] limits = removeValue(properties, SPACE_LIMITS_KEY, Cell.EMPTY);
+    List<SetQuotaRequest> current = limits.length == 0 ? List.of() : parseQuotas(currentQuotas);
+    return filterQuotas(
+        limits,
+        limit ->
+            current.stream()
+                .noneMatch(
+                    quota ->
+                        quota.hasSpaceLimit()
+                            && quota.getTableName().equals(limit.getTableName())));
+  }
+
+  private static List<String> setQuotas(Admin admin, String namespace, byte[] quotas)
+      throws IOException {
+    return NamespaceSettingsConverter.applyQuotasAndGrants(
+        admin,
+        new NamespaceSettings(Map.of(), quotas, Cell.EMPTY),
+        NamespaceSettingsConverter.createTarget(admin, namespace));
+  }
+
+  private static byte[] filterQuotas(byte[] quotas, Predicate<SetQuotaRequest> selection)
+      throws IOException {
+    ByteArrayOutputStream output = new ByteArrayOutputStream();
+    for (SetQuotaRequest quota : parseQuotas(quotas)) {
+      if (selection.test(quota)) {
+        quota.writeDelimitedTo(output);
+      }
+    }
+    return output.toByteArray();
+  }
+
+  private static List<SetQuotaRequest> parseQuotas(byte[] quotas) throws IOException {
+    List<SetQuotaRequest> requests = new ArrayList<>();
+    for (var input = new ByteArrayInputStream(quotas); input.available() > 0; ) {
+      requests.add(SetQuotaRequest.parseDelimitedFrom(input));
+    }
+    return requests;
   }
 
   /** Returns the tenant's own settings, given those that the log has of a copy. */

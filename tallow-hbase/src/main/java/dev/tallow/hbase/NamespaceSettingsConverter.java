@@ -66,7 +66,8 @@ public final class NamespaceSettingsConverter {
       QuotasAndGrants current =
           QuotasAndGrants.readSettings(
               admin, namespace, () -> NamespaceTables.listNames(admin, namespace));
-      return new NamespaceSettings(properties, current.quotas(), current.grants());
+      return DeferredSettings.includeSpaceLimits(
+          new NamespaceSettings(properties, current.quotas(), current.grants()));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.store.IoFutures;
+import dev.tallow.hbase.DeferredSettings;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.plugin.source.DamagedRecordException;
@@ -247,12 +248,13 @@ final class JournalReader {
     NamespaceSettingsConverter.removeFenceProperties(properties);
     NamespaceSettings current = getCurrentSettings(record.tenant(), end);
     // This read comes last, because the master saves the settings before it deletes them.
-    return cluster
-        .control()
-        .getJournal()
-        .findSavedSettings(number, record.tenant())
-        .map(saved -> new NamespaceSettings(properties, saved.quotas(), saved.grants()))
-        .orElse(new NamespaceSettings(properties, current.quotas(), current.permissions()));
+    return DeferredSettings.includeSpaceLimits(
+        cluster
+            .control()
+            .getJournal()
+            .findSavedSettings(number, record.tenant())
+            .map(saved -> new NamespaceSettings(properties, saved.quotas(), saved.grants()))
+            .orElse(new NamespaceSettings(properties, current.quotas(), current.permissions())));
   }
 
   private static Operation convertCreation(JournalRecord record) {

@@ -28,6 +28,9 @@ public record Fence(long incarnation, long epoch, String session, boolean promot
    */
   public static final String STALE_TIMESTAMP_PROPERTY = "tallow.standby.max-stale-timestamp";
 
+  /** The space limits of a new primary, until its stale tombstones are compacted. */
+  public static final String SPACE_LIMITS_PROPERTY = "tallow.deferred.space-limits";
+
   /**
    * The namespace property of a promoted copy that a failback has made read-only: the incarnation
    * of the copy's own tenant id.

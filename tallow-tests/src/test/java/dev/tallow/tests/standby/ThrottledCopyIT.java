@@ -10,6 +10,7 @@ import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
@@ -18,12 +19,16 @@ import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.DeferredSettings;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
+import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.standby.DeferredSpaceLimits;
 import dev.tallow.hbase.standby.FrozenCopies;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.standby.RejoinSnapshots;
+import dev.tallow.plugin.QuotasAndGrants;
+import dev.tallow.plugin.standby.AppliedPurge;
 import dev.tallow.remote.clone.StandbySnapshot;
 import dev.tallow.remote.failover.BranchRecords;
 import dev.tallow.remote.failover.LostBranches;
@@ -32,9 +37,13 @@ import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.harness.ClusterFixture;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
@@ -49,6 +58,7 @@ import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
 import org.apache.hadoop.hbase.quotas.SpaceViolationPolicy;
 import org.apache.hadoop.hbase.quotas.ThrottleType;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -66,6 +76,7 @@ class ThrottledCopyIT {
               .withSiteProperty(Site.SOURCE, "hbase.quota.enabled", "true")
               .withSiteProperty(Site.REMOTE, "hbase.master.quotas.snapshot.chore.delay", "1000")
               .withSiteProperty(Site.REMOTE, "hbase.master.quotas.snapshot.chore.period", "1000")
+              .withSiteProperty(Site.REMOTE, "hbase.hfile.compaction.discharger.interval", "1000")
               .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true"));
 
   private static final TenantId TENANT = new TenantId("throttled", 1);
@@ -215,6 +226,79 @@ class ThrottledCopyIT {
           .usingRecursiveComparison()
           .isEqualTo(expected);
     }
+  }
+
+  @Test
+  void spaceLimitWaitsForTheCompactionOfPurgedTombstones() throws Exception {
+    String namespace = "tombstones";
+    TableName name = TableName.valueOf(namespace, "t");
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        HBaseStandby standby = new HBaseStandby(site);
+        StandbyReplica replica = standby.claim(new TenantId(namespace, 1), 1);
+        Admin admin = site.getConnection().getAdmin()) {
+      admin.setQuota(
+          QuotaSettingsFactory.limitNamespaceSpace(
+              namespace, 100_000, SpaceViolationPolicy.NO_WRITES));
+      NamespaceSettings expected = NamespaceSettingsConverter.read(site.getConnection(), namespace);
+      replica.applySettings(expected);
+      replica.createTable(
+          SchemaConverter.fromHBase(
+              TableDescriptorBuilder.newBuilder(name)
+                  .setColumnFamily(ColumnFamilyDescriptorBuilder.of(KEY))
+                  .build()),
+          List.of());
+      replica.writeCells(
+          "t",
+          IntStream.range(0, 10_000)
+              .mapToObj(
+                  row ->
+                      new Cell(
+                          Bytes.toBytes(row),
+                          KEY,
+                          KEY,
+                          1,
+                          CellType.DELETE_COLUMN,
+                          Cell.EMPTY,
+                          Cell.EMPTY,
+                          1,
+                          1))
+              .toList());
+      AppliedPurge.writeAll(
+          site.getConnection(),
+          name,
+          List.of(new AppliedPurge(KEY, Cell.EMPTY, Cell.EMPTY, 1, 1, 1, 1)));
+      admin.flush(name);
+      assertThat(measureStore(admin, name)).isGreaterThan(100_000);
+
+      replica.promote(null, 1);
+
+      assertThat(QuotasAndGrants.readQuotas(admin, namespace)).isEmpty();
+      assertThat(NamespaceSettingsConverter.read(site.getConnection(), namespace))
+          .usingRecursiveComparison()
+          .isEqualTo(expected);
+      AtomicLong time = new AtomicLong();
+      var limits =
+          new DeferredSpaceLimits(standby, () -> Instant.ofEpochSecond(time.addAndGet(100)));
+      await()
+          .pollInterval(Duration.ofSeconds(1))
+          .atMost(Duration.ofMinutes(2))
+          .until(
+              () -> {
+                limits.runOnce(namespace::equals);
+                return QuotasAndGrants.readQuotas(admin, namespace).length > 0;
+              });
+      assertThat(measureStore(admin, name)).isLessThan(100_000);
+      assertThat(QuotasAndGrants.readQuotas(admin, namespace)).isEqualTo(expected.quotas());
+      assertThat(DeferredSettings.hasSpaceLimits(admin.getNamespaceDescriptor(namespace)))
+          .isFalse();
+    }
+  }
+
+  private static long measureStore(Admin admin, TableName table) throws IOException {
+    Path root = CommonFSUtils.getRootDir(admin.getConfiguration());
+    return root.getFileSystem(admin.getConfiguration())
+        .getContentSummary(CommonFSUtils.getTableDir(root, table))
+        .getLength();
   }
 
   @Test
