@@ -61,7 +61,7 @@ final class InventoryKeeper {
     for (ColumnFamilyDescriptor family : listFamilies(region)) {
       StoreInventory inventory = getInventory(region, family);
       Optional<String> missingFile = inventory.findMissingFile();
-      if (missingFile.isPresent()) {
+      if (missingFile.isPresent() && !inventory.maybeEndTruncation()) {
         LOG.warn(missingFile.get());
         inventory.recordLoss(missingFile.get());
       }

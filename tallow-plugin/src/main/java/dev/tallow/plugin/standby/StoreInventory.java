@@ -41,6 +41,8 @@ public final class StoreInventory {
   /** No family's name begins with a period. */
   private static final String LOSS_MARKER = ".lost";
 
+  private static final String TRUNCATION_SUFFIX = ".truncating";
+
   private static final Pattern LINE = Pattern.compile("(\\S+) (-?\\d{1,19})\n");
 
   private final Configuration configuration;
@@ -75,6 +77,30 @@ public final class StoreInventory {
       throws IOException {
     Path directory = new Path(getDirectory(configuration, table), family);
     directory.getFileSystem(configuration).delete(directory, /* recursive= */ true);
+  }
+
+  /**
+   * Deletes the lists and the loss marker of {@code table}, whose files are about to be replaced.
+   */
+  static void deleteTable(Configuration configuration, TableName table) throws IOException {
+    Path directory = getDirectory(configuration, table);
+    directory.getFileSystem(configuration).delete(directory, /* recursive= */ true);
+  }
+
+  /** Announces that HBase deletes the store's files once its region has closed. */
+  void markTruncation() throws IOException {
+    writeText(path.suffix(TRUNCATION_SUFFIX), "");
+  }
+
+  /** Returns whether {@link #markTruncation} explains a missing file, and then empties the list. */
+  boolean maybeEndTruncation() throws IOException {
+    Path marker = path.suffix(TRUNCATION_SUFFIX);
+    if (!fileSystem.exists(marker)) {
+      return false;
+    }
+    writeFiles(Map.of());
+    fileSystem.delete(marker, /* recursive= */ false);
+    return true;
   }
 
   /** Returns the message of {@link #recordLoss} for any store that {@code table} has had. */

@@ -1,6 +1,7 @@
 package dev.tallow.remote.catalog;
 
 import dev.tallow.common.model.Event;
+import dev.tallow.common.primary.PrimaryRecord;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -16,8 +17,26 @@ import java.util.stream.Stream;
 public final class Suspects {
   private Suspects() {}
 
-  /** Withdraws the chain that the full {@code fullId} was compared with. */
+  /**
+   * Withdraws the chain that the full {@code fullId} was compared with. If the primary is known to
+   * lack a file, the chain has the rows, so the full fails instead.
+   */
   static void recordMismatch(CatalogUpdate update, String fullId, String difference) {
+    Set<String> damagedTables = update.getState().conditions().damagedTables().keySet();
+    if (!damagedTables.isEmpty()) {
+      update
+          .getState()
+          .findBackup(fullId)
+          .filter(full -> full.state() == Backup.State.RUNNING)
+          .ifPresent(
+              full ->
+                  update.abort(
+                      full,
+                      Backup.State.FAILED,
+                      "it differs from the backups in %s, and the primary has lost files of the tables %s"
+                          .formatted(difference, damagedTables)));
+      return;
+    }
     update.getState().backups().stream()
         .takeWhile(backup -> !backup.id().equals(fullId))
         .filter(backup -> backup.findStored().isPresent() && !backup.isTableFull())
@@ -29,11 +48,26 @@ public final class Suspects {
                     update,
                     new Disproof(
                         anchor.requireCut(),
-                        getLogStart(anchor),
+                        findComparedFrom(update.getState(), anchor),
                         update.getTime(),
                         "full %s found that the chain differs from the source, first in %s"
                             .formatted(fullId, difference)),
                     true));
+  }
+
+  /**
+   * A primary that was loaded from the chain is no evidence about the chain up to its switchover:
+   * it would have inherited any error.
+   */
+  private static long findComparedFrom(CatalogState state, Backup anchor) {
+    PrimaryRecord record = state.controls().getPrimary();
+    boolean isOtherSite =
+        record.terms().stream()
+            .filter(term -> term.boundaryTime() <= anchor.requireCut())
+            .reduce((older, newer) -> newer)
+            .filter(term -> term.primary() != record.getPrimarySite())
+            .isPresent();
+    return Math.max(getLogStart(anchor), isOtherSite ? record.getLogBoundary() : 0);
   }
 
   /** A full compares the chain before it with the source only up to this time. */

@@ -103,7 +103,10 @@ public final class Collector {
               if (controls.hold() != null) {
                 return;
               }
-              Retention.expireBefore(update, expiryTime - policy.getRetentionMillis(), policy);
+              // Only the older backups may have the rows that a damaged primary has lost.
+              if (update.getState().conditions().damagedTables().isEmpty()) {
+                Retention.expireBefore(update, expiryTime - policy.getRetentionMillis(), policy);
+              }
               Retention.condemnUnneeded(update);
               Retention.forgetEndedBackups(update);
               Suspects.forgetExpiredDisproofs(update);

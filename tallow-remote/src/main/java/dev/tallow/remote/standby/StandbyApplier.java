@@ -234,7 +234,7 @@ public final class StandbyApplier implements Closeable {
     if (standby.phase() == Phase.FOLLOWING) {
       return selectLogWork(state, skipsLoads);
     }
-    Optional<Window> window = Chains.findNewestWindow(state);
+    Optional<Window> window = CopyEligibility.findLoadableWindow(state);
     if (standby.promotionRequested()
         && syncPoint > 0
         && (skipsLoads

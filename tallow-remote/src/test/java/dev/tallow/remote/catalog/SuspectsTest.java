@@ -3,14 +3,23 @@ package dev.tallow.remote.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.PrimaryRecord;
+import dev.tallow.common.primary.Site;
 import dev.tallow.remote.retention.BackupExpiry;
+import dev.tallow.remote.standby.PrimaryScrubber;
+import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -119,6 +128,71 @@ class SuspectsTest {
 
     StandbyControl.requestPromotionWithoutLoads(fixture.catalog);
     assertThat(fixture.catalog.refresh().standby().promotionRequested()).isTrue();
+  }
+
+  @Test
+  void fullOfTheNewPrimaryWithdrawsNoCutBeforeItsSwitchover() throws IOException {
+    long boundary = switchOver();
+
+    startMismatchingFull();
+
+    assertThat(Chains.listWindows(fixture.catalog.refresh()))
+        .containsExactly(new Window(oldest.requireCut(), boundary));
+    assertThat(fixture.getBackup(incremental.id()).state()).isEqualTo(Backup.State.COMPLETE);
+  }
+
+  @Test
+  void damagedPrimaryNeitherDisprovesNorExpiresBackupsUntilItsRepair() throws IOException {
+    switchOver();
+    var file = new StandbyCluster.UnreadableFile(true, "store file a is missing");
+    assertThat(scrubPrimary(Optional.of(file))).isFalse();
+    assertThat(scrubPrimary(Optional.of(file))).isFalse();
+
+    String id = startMismatchingFull();
+    fixture.time.addAndGet(600_000);
+    fixture.collect(Map.of("policy.retention", "1m"));
+
+    CatalogState state = fixture.catalog.refresh();
+    assertThat(fixture.getBackup(id).state()).isEqualTo(Backup.State.FAILED);
+    assertThat(Chains.listWindows(state))
+        .containsExactly(new Window(oldest.requireCut(), state.logEnd()));
+    assertThat(state.events())
+        .extracting(Event::type)
+        .containsOnlyOnce(Event.Type.STANDBY_DATA_LOSS);
+    assertThat(PrimaryScrubber.findStall("acme", state, 0).orElseThrow().cause())
+        .contains(file.message());
+
+    assertThat(scrubPrimary(Optional.empty())).isTrue();
+    fixture.collect(Map.of("policy.retention", "1m"));
+    assertThat(Chains.listWindows(fixture.catalog.refresh()).get(0).from())
+        .isGreaterThan(oldest.requireCut());
+  }
+
+  /** Returns the boundary, after which the log has another row. */
+  private long switchOver() throws IOException {
+    long boundary = fixture.appendRow();
+    List<UnaryOperator<PrimaryRecord>> steps =
+        List.of(
+            record -> record.startDrain(0),
+            record -> record.completeDrain(1, boundary),
+            PrimaryRecord::completeActivation);
+    fixture.appendRow();
+    for (UnaryOperator<PrimaryRecord> step : steps) {
+      fixture.catalog.updateControls(
+          controls -> controls.withPrimary(step.apply(controls.getPrimary())));
+    }
+    return boundary;
+  }
+
+  private boolean scrubPrimary(Optional<StandbyCluster.UnreadableFile> file) throws IOException {
+    var holder =
+        new StandbyCluster.Holder(1, 1, true, Set.of("orders"), 0, StandbyCluster.Target.NONE, 0);
+    StandbyCluster cluster =
+        Reflection.newProxy(
+            StandbyCluster.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("inspect") ? Optional.of(holder) : file);
+    return new PrimaryScrubber(fixture.catalog, Map.of(Site.REMOTE, cluster)::get).runOnce();
   }
 
   private String startMismatchingFull() throws IOException {

@@ -175,6 +175,7 @@ public final class StandbyService implements Closeable {
             SCRUB_THREAD_COUNT,
             () -> Set.copyOf(service.appliers.keySet()),
             service::scrubCopy);
+    NewPrimaryService.start(context, service.clusters, service::computeScrubInterval);
     context
         .tasks()
         .repeatForEach(
