@@ -9,7 +9,6 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.RestorePlan;
 import dev.tallow.remote.catalog.TenantCatalog;
-import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
 import java.io.IOException;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type {@code drop_table}, {@code drop_family}, {@code truncate_table} or {@code
  *     drop_namespace}
- * @param restoreTime the last cut before the operation, or null if that cut is not restorable
+ * @param restoreTime the last cut before the operation, or null if its tables are not restorable
+ *     there
  */
 public record DestructiveOperation(
     long time, String type, @Nullable String table, @Nullable Long restoreTime) {
@@ -38,13 +39,15 @@ public record DestructiveOperation(
       throws IOException {
     CatalogState state = catalog.refresh();
     Map<String, TableSchema> schemas = new HashMap<>();
-    List<Window> windows = Chains.listWindows(state);
+    List<Chains.Chain> chains = Chains.listChains(state);
     List<DestructiveOperation> result = new ArrayList<>();
     for (Segment segment : state.log()) {
       for (TimedOperation timed : segment.operations()) {
         long time = timed.commitTime();
-        boolean restorable =
-            windows.stream().anyMatch(window -> window.from() < time && time - 1 <= window.to());
+        // Another table's gap does not keep this one from being restored.
+        Predicate<String> selection =
+            name -> timed.operation().findTable().map(name::equals).orElse(true);
+        boolean restorable = chains.stream().anyMatch(chain -> chain.restores(time - 1, selection));
         Long restoreTime = restorable ? time - 1 : null;
         if (timed.operation() instanceof Operation.DropTable drop) {
           result.add(new DestructiveOperation(time, "drop_table", drop.table(), restoreTime));
@@ -65,7 +68,7 @@ public record DestructiveOperation(
                 findStoredSchema(
                     storage,
                     catalog,
-                    Chains.planRestore(catalog.getTenant(), state, time - 1),
+                    Chains.planRestore(catalog.getTenant(), state, time - 1, selection),
                     table);
           }
           if (before != null && !listFamilies(alter.schema()).containsAll(listFamilies(before))) {

@@ -9,12 +9,14 @@ import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
+import dev.tallow.remote.restore.DestructiveOperation;
 import dev.tallow.remote.retention.BackupExpiry;
 import dev.tallow.remote.schedule.ChainScheduler;
 import dev.tallow.remote.verify.Verifier;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -65,6 +67,23 @@ class TableGapTest {
     RestorePlan plan = Chains.planBackup(TENANT, catalog.refresh(), incremental.id());
     assertThat(plan.anchor().id()).isEqualTo(anchor.id());
     assertThat(plan.tableFulls()).containsExactly(tableFull);
+  }
+
+  @Test
+  void dropHasARestoreTimeUnlessItsOwnTableHasTheGap() throws IOException {
+    invalidateTable("clone");
+    List<Long> dropTimes = new ArrayList<>();
+    for (String table : List.of("orders", "clone")) {
+      long from = catalog.refresh().logEnd();
+      long time = fixture.time.addAndGet(1_000);
+      var drop = new TimedOperation(time, new Operation.DropTable(table));
+      catalog.appendSegments(List.of(new Segment(from, time, List.of(), List.of(drop), null)), 0);
+      dropTimes.add(time);
+    }
+
+    assertThat(DestructiveOperation.listOperations(fixture.storage, catalog))
+        .extracting(DestructiveOperation::restoreTime)
+        .containsExactly(dropTimes.get(0) - 1, null);
   }
 
   @Test
