@@ -28,6 +28,7 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSError;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.fs.RawLocalFileSystem;
@@ -175,6 +176,8 @@ public final class ExportTarget implements RestoreTarget {
         moveFile(fileSystem, file.getValue(), target);
       }
       return files.getTotals();
+    } catch (FSError e) {
+      throw convertError(spec, e);
     } finally {
       fileSystem.delete(directory, true);
     }
@@ -293,7 +296,15 @@ public final class ExportTarget implements RestoreTarget {
   private byte[] readFile(RestoreSpec spec, String name) throws IOException {
     try (InputStream input = getFileSystem(spec).open(resolvePath(spec, name))) {
       return input.readAllBytes();
+    } catch (FSError e) {
+      throw convertError(spec, e);
     }
+  }
+
+  /** Hadoop's local file system throws each failed read or write as an {@link Error}. */
+  private static IOException convertError(RestoreSpec spec, FSError error) {
+    return new IOException(
+        "cannot use " + spec.request().toNamespace() + ": " + error.getMessage(), error);
   }
 
   /** The file appears whole, unless it exists. */
@@ -302,6 +313,8 @@ public final class ExportTarget implements RestoreTarget {
     Path staged = createStagedPath(spec);
     try (OutputStream output = new SyncingFileSystem(fileSystem).create(staged)) {
       output.write(content);
+    } catch (FSError e) {
+      throw convertError(spec, e);
     }
     fileSystem.setPermission(staged, FILE_PERMISSION);
     moveFile(fileSystem, staged, resolvePath(spec, name));

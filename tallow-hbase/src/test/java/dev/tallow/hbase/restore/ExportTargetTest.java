@@ -1,9 +1,11 @@
 package dev.tallow.hbase.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.RefusedException;
@@ -11,11 +13,16 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreSpec;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermission;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FSError;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,7 +42,7 @@ class ExportTargetTest {
             null,
             KeyRange.ALL,
             false,
-            RestoreRequest.Site.HFILE_EXPORT,
+            RestoreRequest.Site.JSONL_EXPORT,
             false,
             false,
             false);
@@ -69,6 +76,27 @@ class ExportTargetTest {
     assertThatThrownBy(() -> target.checkTarget(uri, List.of(), 0))
         .isInstanceOf(ConfigException.class)
         .hasMessageContaining(uri);
+  }
+
+  @Test
+  void fullLocalDiskIsAnIoException() throws IOException {
+    RestoreSpec spec = createSpec("r1");
+    target.prepare(spec, List.of(), List.of());
+    Files.writeString(directory.resolve("_temporary/tallow-r1.table-0"), "{}");
+    CellCursor failing =
+        () -> {
+          try (FileSystem files = new RawLocalFileSystem()) {
+            files.initialize(URI.create("file:///"), new Configuration());
+            try (OutputStream output = files.append(new org.apache.hadoop.fs.Path("/dev/full"))) {
+              output.write(1);
+            }
+          }
+          return null;
+        };
+
+    assertThatIOException()
+        .isThrownBy(() -> target.load(spec, 0, failing))
+        .withCauseInstanceOf(FSError.class);
   }
 
   @Test
