@@ -1,6 +1,6 @@
 package dev.tallow.common.crypto;
 
-import dev.tallow.common.log.ObjectCommitLog;
+import dev.tallow.common.log.StrayObjects;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.OverlappingStore;
@@ -30,7 +30,7 @@ public final class EncryptedObjectStore implements OverlappingStore {
   }
 
   private byte[] encryptNewObject(String name, byte[] content) throws IOException {
-    if (ObjectCommitLog.isFirstCommit(name)) {
+    if (StrayObjects.isFirstCommit(name)) {
       // The repository may have been emptied. A later commit follows one that the key has read.
       keys.invalidateKey(getScope(name));
     }

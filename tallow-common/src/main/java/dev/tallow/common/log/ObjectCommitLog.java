@@ -49,7 +49,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   /** A commit on an older state is more likely to follow a rollback, and so to leave a stray. */
   private static final long MAX_UNLISTED_MILLIS = 2_000;
 
-  private static final String FIRST_COMMIT_SUFFIX = LogListing.formatName("", 1, LogListing.COMMIT);
+  private static final int MAX_UNLISTED_ATTEMPT_COUNT = 100;
 
   private final ObjectStore store;
   private final LogFiles<S, C> files;
@@ -146,7 +146,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     // A listing can show an attempt late on a faulty store. Each is therefore looked for in every
     // later head, or the changes would be committed twice.
     List<Attempt<S>> attempts = new ArrayList<>();
-    while (!changes.isEmpty()) {
+    for (int unlistedCount = 0; !changes.isEmpty(); ) {
       lastListing = null;
       long version = head.version() + 1;
       long id = ThreadLocalRandom.current().nextLong();
@@ -172,6 +172,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
         }
         attempts.add(new Attempt<>(next, commit.parentId(), content, created));
         head = readHead();
+        if (head.version() < version && ++unlistedCount == MAX_UNLISTED_ATTEMPT_COUNT) {
+          throw new IOException("the store has this object, but its listings omit it");
+        }
       } catch (IOException e) {
         // A create that fails may still take effect.
         strays.addUnconfirmed(version);
@@ -486,10 +489,5 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     } catch (IOException | IllegalArgumentException e) {
       LOG.warn("cannot write {} and trim the log before it: {}", name, e.toString());
     }
-  }
-
-  /** Whether {@code objectName} is that of the commit that starts a log. */
-  public static boolean isFirstCommit(String objectName) {
-    return objectName.endsWith(FIRST_COMMIT_SUFFIX);
   }
 }

@@ -15,6 +15,11 @@ public final class StrayObjects {
     return (listing.getHeadVersion() > 0 || !listing.copies().isEmpty()) && lacksHistory(listing);
   }
 
+  /** Whether {@code objectName} is that of the commit that starts a log, as after an emptying. */
+  public static boolean isFirstCommit(String objectName) {
+    return objectName.endsWith(LogListing.formatName("", 1, LogListing.COMMIT));
+  }
+
   /** A history has a first commit, consecutive commits, or a checkpoint and a commit. */
   static boolean lacksHistory(LogListing listing) {
     return listing.commits().keySet().stream()

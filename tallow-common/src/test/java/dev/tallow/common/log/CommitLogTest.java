@@ -3,12 +3,14 @@ package dev.tallow.common.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.reflect.Reflection;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.NewerFormatException;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.UnknownOutcomeException;
 import dev.tallow.common.work.Task;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class CommitLogTest extends CommitLogTestBase {
   @Test
@@ -64,6 +67,22 @@ class CommitLogTest extends CommitLogTestBase {
       assertThat(openLog(store).refresh().state().tables()).containsAll(acknowledged);
     }
     return acknowledged;
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void commitThatNoListingShowsFailsWithTheCause() throws IOException {
+    appendMany("t", 2);
+    List<ObjectStore.Entry> listing = store.list("log");
+    ObjectStore truncating =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) ->
+                method.getName().equals("list") ? listing : method.invoke(store, arguments));
+
+    assertThatThrownBy(() -> append(openLog(truncating), "late"))
+        .isInstanceOf(UnknownOutcomeException.class)
+        .hasMessageContaining("listings omit it");
   }
 
   @Test
