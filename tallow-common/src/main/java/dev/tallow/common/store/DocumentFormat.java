@@ -3,7 +3,7 @@ package dev.tallow.common.store;
 /** Encodes records as versioned, checksummed bytes. Implementations are thread-safe. */
 public interface DocumentFormat {
   /** The format version that this release writes, and the highest that it reads. */
-  int VERSION = 5;
+  int VERSION = 6;
 
   byte[] encode(Object document);
 
