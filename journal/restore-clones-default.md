@@ -12,7 +12,7 @@ a bulk load, an alter and a conditional write each returned overwritten values; 
 | `restore.snapshots: false` by default | rejected: it deletes the snapshots, which cannot be taken again for past times |
 | a new setting, `restore.clones`, off by default | chosen. Servers keep taking snapshots, so turning it on has an effect at once |
 
-This avoids the faults, and fixes none of them.
+That avoided the faults, and fixed none. [They are now fixed](clone-extra-cells.md). The default stays off, because its condition is a differential test without any difference between a clone, a promoted copy and a restore from the repository, and the promoted copy still differs.
 
 ## Cost
 

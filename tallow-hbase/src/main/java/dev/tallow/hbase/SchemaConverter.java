@@ -1,6 +1,7 @@
 package dev.tallow.hbase;
 
 import dev.tallow.common.model.TableSchema;
+import dev.tallow.plugin.standby.ClonedTable;
 import java.io.IOException;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.HConstants;
@@ -24,8 +25,8 @@ public final class SchemaConverter {
   /** Returns the schema's descriptor for a table named {@code name}. */
   public static TableDescriptor toHBase(TableSchema schema, TableName name) throws IOException {
     try {
-      return TableDescriptorBuilder.copy(
-          name, TableDescriptorBuilder.parseFrom(schema.descriptor()));
+      return ClonedTable.removeAttributes(
+          TableDescriptorBuilder.copy(name, TableDescriptorBuilder.parseFrom(schema.descriptor())));
     } catch (DeserializationException e) {
       throw new IOException("the descriptor of table " + schema.name() + " is malformed", e);
     }

@@ -10,6 +10,7 @@ import org.apache.hadoop.hbase.PrivateCellUtil;
 import org.apache.hadoop.hbase.io.FSDataInputStreamWrapper;
 import org.apache.hadoop.hbase.io.encoding.DataBlockEncoding;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
+import org.apache.hadoop.hbase.io.hfile.HFileScanner;
 import org.apache.hadoop.hbase.io.hfile.ReaderContext;
 import org.apache.hadoop.hbase.io.hfile.ReaderContextBuilder;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
@@ -26,12 +27,12 @@ import org.jspecify.annotations.Nullable;
  * column's cells, which does not. It skips a cell only if that cell's scanner reports the key of
  * the next block. This reader's scanners report none at a family tombstone.
  */
-final class FamilyTombstoneReader extends StoreFileReader {
+public class FamilyTombstoneReader extends StoreFileReader {
   /**
    * Takes over the state of {@code original}. HBase's only accessible constructor creates another
    * HFile reader, which gets no stream and is discarded.
    */
-  private FamilyTombstoneReader(StoreFileReader original, Configuration configuration)
+  protected FamilyTombstoneReader(StoreFileReader original, Configuration configuration)
       throws IOException, ReflectiveOperationException {
     super(
         ReaderContextBuilder.newBuilder(original.getReaderContext())
@@ -73,24 +74,43 @@ final class FamilyTombstoneReader extends StoreFileReader {
       long readPoint,
       long scannerOrder,
       boolean canOptimizeForNonNullColumn) {
-    return new StoreFileScanner(
-        this,
+    return new TombstoneScanner(
         getScanner(cacheBlocks, pread, isCompaction),
-        /* useMVCC= */ !isCompaction,
+        isCompaction,
         reader.hasMVCCInfo(),
         readPoint,
         scannerOrder,
-        canOptimizeForNonNullColumn,
-        reader.getDataBlockEncoding() == DataBlockEncoding.ROW_INDEX_V1) {
-      @Override
-      public @Nullable Cell getNextIndexedKey() {
-        Cell cell = peek();
-        return cell != null
-                && (PrivateCellUtil.isDeleteFamily(cell)
-                    || PrivateCellUtil.isDeleteFamilyVersion(cell))
-            ? null
-            : super.getNextIndexedKey();
-      }
-    };
+        canOptimizeForNonNullColumn);
+  }
+
+  /** Reports no key of the next block while it is at a family tombstone. */
+  protected class TombstoneScanner extends StoreFileScanner {
+    protected TombstoneScanner(
+        HFileScanner cells,
+        boolean isCompaction,
+        boolean hasSequenceIds,
+        long readPoint,
+        long scannerOrder,
+        boolean canOptimizeForNonNullColumn) {
+      super(
+          FamilyTombstoneReader.this,
+          cells,
+          /* useMVCC= */ !isCompaction,
+          hasSequenceIds,
+          readPoint,
+          scannerOrder,
+          canOptimizeForNonNullColumn,
+          getHFileReader().getDataBlockEncoding() == DataBlockEncoding.ROW_INDEX_V1);
+    }
+
+    @Override
+    public @Nullable Cell getNextIndexedKey() {
+      Cell cell = peek();
+      return cell != null
+              && (PrivateCellUtil.isDeleteFamily(cell)
+                  || PrivateCellUtil.isDeleteFamilyVersion(cell))
+          ? null
+          : super.getNextIndexedKey();
+    }
   }
 }

@@ -21,9 +21,9 @@ public final class RestoreSettings {
           "running restores and restored copies that a tenant's tokens may have");
 
   /**
-   * Makes the time of a restore independent of the table's bytes. It is off because a clone can
-   * return cells that its cut lacks; turn it on for test copies. See
-   * journal/restore-clones-default.md.
+   * Replaces the rewrite of a restored table by one read of it. It is off until the differential
+   * test of all three kinds of copy passes, in which a promoted copy still differs. Turn it on to
+   * restore large tables faster. See journal/restore-clones-default.md.
    */
   public static final Setting<Boolean> CLONES =
       Setting.ofBoolean(

@@ -1,6 +1,7 @@
 package dev.tallow.hbase.restore;
 
 import dev.tallow.common.model.RefusedException;
+import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.plugin.QuotasAndGrants;
 import java.io.IOException;
@@ -12,7 +13,7 @@ import org.apache.hadoop.hbase.client.RegionReplicaUtil;
 import org.apache.hadoop.hbase.master.TableNamespaceManager;
 
 /** Checks in advance the limits that HBase would apply only in the last step of a restore. */
-final class NamespaceLimits {
+public final class NamespaceLimits {
   private NamespaceLimits() {}
 
   /** Throws {@link RefusedException} unless {@code namespace} admits these additions. */
@@ -40,6 +41,14 @@ final class NamespaceLimits {
         TableNamespaceManager.getMaxRegions(descriptor),
         usedRegionCount,
         regionCount);
+  }
+
+  /** Whether {@code namespace} exists, and HBase limits its regions. */
+  public static boolean hasRegionLimit(Admin admin, String namespace) throws IOException {
+    return QuotasAndGrants.hasQuotas(admin)
+        && NamespaceSettingsConverter.hasNamespace(admin, namespace)
+        && TableNamespaceManager.getMaxRegions(admin.getNamespaceDescriptor(namespace))
+            < Long.MAX_VALUE;
   }
 
   private static void checkLimit(

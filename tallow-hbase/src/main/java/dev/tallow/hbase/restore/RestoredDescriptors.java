@@ -4,7 +4,6 @@ import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.adapt.MobFamilies;
 import dev.tallow.hbase.adapt.ReplicationScopes;
 import dev.tallow.hbase.adapt.TableAdapter;
-import dev.tallow.plugin.standby.ClonedTable;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreSpec;
@@ -77,9 +76,7 @@ record RestoredDescriptors(
 
   private TableDescriptor toDescriptor(TableName name) throws IOException {
     TableDescriptor source = SchemaConverter.toHBase(definition.getSchema(), name);
-    // The backup of a clone has none of the cells that this attribute stands for.
-    TableDescriptorBuilder builder =
-        TableDescriptorBuilder.newBuilder(source).removeValue(ClonedTable.KEY);
+    TableDescriptorBuilder builder = TableDescriptorBuilder.newBuilder(source);
     for (ColumnFamilyDescriptor family : source.getColumnFamilies()) {
       int ttlSeconds = RestoredTtls.of(spec).convertFamilyTtl(family.getTimeToLive());
       if (ttlSeconds != family.getTimeToLive()) {

@@ -286,7 +286,8 @@ public final class HBaseSnapshotSource implements SnapshotSource {
     // MOB values are read last, because the files of superseded and expired ones may be gone.
     return MobCursor.ofSnapshot(
         CellResolver.resolveKeepingPositions(
-            RegionCursor.open(files, keys, selectStaleTombstones(snapshotName, files, keys)),
+            RegionCursor.open(
+                files, keys, selectStaleTombstones(snapshotName, files, keys), isRemoteSite),
             files.getSchema(),
             ttlTime,
             HBaseVersionTracker::new),

@@ -67,6 +67,11 @@ public final class SnapshotInspector {
     return new SnapshotFiles(configuration, snapshotName).getRegions().size();
   }
 
+  public static TableDescriptor readDescriptor(Configuration configuration, String snapshotName)
+      throws IOException {
+    return new SnapshotFiles(configuration, snapshotName).getDescriptor();
+  }
+
   /** Opens each file, and throws if one is missing or malformed. */
   public Optional<Obstacle> findObstacle(String snapshotName) throws IOException {
     SnapshotFiles snapshot = new SnapshotFiles(configuration, snapshotName);

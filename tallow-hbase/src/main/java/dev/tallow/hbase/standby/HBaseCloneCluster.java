@@ -3,12 +3,15 @@ package dev.tallow.hbase.standby;
 import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.SnapshotDirectory;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
+import dev.tallow.hbase.restore.NamespaceLimits;
 import dev.tallow.hbase.snapshot.SnapshotInspector;
 import dev.tallow.plugin.standby.AppliedPurge;
+import dev.tallow.plugin.standby.CloneSupport;
 import dev.tallow.plugin.standby.ClonedTable;
 import dev.tallow.remote.clone.CloneCluster;
 import dev.tallow.remote.clone.StandbySnapshot;
@@ -21,6 +24,7 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -43,12 +47,34 @@ public record HBaseCloneCluster(HBaseStandby standby) implements CloneCluster {
 
   @Override
   public Staging createStaging(RestoreSpec spec) throws IOException {
+    try (Admin admin = standby.getSite().getConnection().getAdmin()) {
+      requirePlugin(admin);
+    }
     String namespace =
         "%s%s_clone%08x"
             .formatted(
                 SelectionSettings.STAGING_PREFIX, spec.id(), ThreadLocalRandom.current().nextInt());
     HBaseReplica replica = standby.claimFence(getTenant(namespace), 1, false);
     return new HBaseStaging(standby, spec, namespace, replica);
+  }
+
+  /** A region of the clone can open on any RegionServer. */
+  static void requirePlugin(Admin admin) throws IOException {
+    IoFutures.mapAll(
+        List.copyOf(admin.getRegionServers()),
+        server -> {
+          try {
+            CloneSupport.checkServer(admin, server);
+            return server;
+          } catch (IOException e) {
+            if (!RegionServerRequests.isUnknownService(e)) {
+              throw e;
+            }
+            throw new RefusedException(
+                "RegionServer %s has an older plugin, which would return the standby's extra cells"
+                    .formatted(server));
+          }
+        });
   }
 
   private static TenantId getTenant(String namespace) {
@@ -89,8 +115,23 @@ public record HBaseCloneCluster(HBaseStandby standby) implements CloneCluster {
             .forEach(clone -> purgesIds.remove(clone.purgesId()));
       }
     }
+    removeSnapshotOwners(purgesIds);
     for (String id : purgesIds) {
       AppliedPurge.deleteAll(site.getConnection(), ClonedTable.getPurgesName(id));
+    }
+  }
+
+  /** A user's snapshot of a clone can become a table again after the clone was dropped. */
+  private void removeSnapshotOwners(Set<String> purgesIds) throws IOException {
+    if (purgesIds.isEmpty()) {
+      return;
+    }
+    HBaseSite site = standby.getSite();
+    for (String name : new SnapshotDirectory(site).listNames("")) {
+      if (!name.startsWith(".") && !name.startsWith(StandbySnapshot.NAME_PREFIX)) {
+        ClonedTable.find(SnapshotInspector.readDescriptor(site.getConfiguration(), name))
+            .ifPresent(clone -> purgesIds.remove(clone.purgesId()));
+      }
     }
   }
 
@@ -129,13 +170,17 @@ public record HBaseCloneCluster(HBaseStandby standby) implements CloneCluster {
     }
 
     @Override
-    public void cloneSnapshot(int tableIndex, StandbySnapshot snapshot) throws IOException {
+    public void cloneSnapshot(int tableIndex, StandbySnapshot snapshot, int sourceRegionCount)
+        throws IOException {
       TableName name = getName(tableIndex);
       if (name.getQualifier().length > MAX_TABLE_NAME_BYTES
           || !HBaseRestoreTarget.canCloneFiles(name)
           || !HBaseRestoreTarget.canCloneFiles(spec, tableIndex)) {
         throw new RefusedException("HBase cannot clone files to a table with this name");
       }
+      int snapshotRegionCount =
+          SnapshotInspector.countRegions(standby.getSite().getConfiguration(), snapshot.name());
+      requireCapacity(snapshotRegionCount, sourceRegionCount);
       Connection connection = standby.getSite().getConnection();
       AppliedPurge.writeAll(
           connection,
@@ -152,9 +197,20 @@ public record HBaseCloneCluster(HBaseStandby standby) implements CloneCluster {
 
         long regionCount =
             admin.getRegions(name).stream().filter(RegionReplicaUtil::isDefaultReplica).count();
-        if (regionCount
-            != SnapshotInspector.countRegions(admin.getConfiguration(), snapshot.name())) {
+        if (regionCount != snapshotRegionCount) {
           throw new RefusedException("a region of the clone has split or merged");
+        }
+      }
+    }
+
+    /** The job checks the target's limit with the source's regions. */
+    private void requireCapacity(int regionCount, int sourceRegionCount) throws IOException {
+      String target = spec.request().toNamespace();
+      try (Admin admin = standby.getSite().getConnection().getAdmin()) {
+        if (regionCount > sourceRegionCount && NamespaceLimits.hasRegionLimit(admin, target)) {
+          throw new RefusedException(
+              "the standby has %d regions where the source had %d, and namespace %s limits its regions"
+                  .formatted(regionCount, sourceRegionCount, target));
         }
       }
     }
@@ -164,11 +220,15 @@ public record HBaseCloneCluster(HBaseStandby standby) implements CloneCluster {
         int tableIndex, TenantImage.TableDefinition definition, long maxStaleTimestamp)
         throws IOException {
       TableName name = getName(tableIndex);
-      // A fenced region opens without a file that it cannot read.
-      Optional<StandbyCluster.UnreadableFile> unreadable =
-          standby.scrubTable(namespace, name.getQualifierAsString());
+      // A fenced region opens without a file that it cannot read, and HDFS learns of a corrupt
+      // block only when someone reads it.
+      StandbyCluster.TableRead read =
+          standby.readTable(namespace, name.getQualifierAsString(), Long.MAX_VALUE);
+      Optional<StandbyCluster.UnreadableFile> unreadable = read.findUnreadableFile();
       if (unreadable.isPresent()) {
         throw new IOException(unreadable.get().message());
+      } else if (read.byteCount() == 0) {
+        throw new RefusedException("the RegionServers read no block of the clone");
       }
       Connection connection = standby.getSite().getConnection();
       ClonedTable clone = new ClonedTable(maxStaleTimestamp, namespace + "_" + tableIndex);

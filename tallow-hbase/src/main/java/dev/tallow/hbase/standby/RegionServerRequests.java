@@ -65,8 +65,7 @@ final class RegionServerRequests<I, R> {
           return sender.sendRequest(
               session.decorateChannel(admin.coprocessorService(server)), items);
         } catch (IOException e) {
-          if (!((e instanceof RemoteException remote ? remote.unwrapRemoteException() : e)
-              instanceof UnknownProtocolException)) {
+          if (!isUnknownService(e)) {
             throw e;
           }
           lacksService = true;
@@ -85,5 +84,11 @@ final class RegionServerRequests<I, R> {
 
   Batch beginBatch() {
     return new Batch();
+  }
+
+  /** Whether {@code failure} says that the server's plugin lacks the requested service. */
+  static boolean isUnknownService(IOException failure) {
+    return (failure instanceof RemoteException remote ? remote.unwrapRemoteException() : failure)
+        instanceof UnknownProtocolException;
   }
 }

@@ -1,5 +1,6 @@
 package dev.tallow.plugin.source;
 
+import dev.tallow.plugin.standby.InheritedFileReader;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,14 @@ final class RaisedStores {
       recorder.recordLoss(
           store.getTableName(),
           "family " + after.family() + " had cells when it gained NEW_VERSION_BEHAVIOR");
+      raises.add(raise);
+    } else if (after.exceeds(raise.before())
+        && store.getStorefiles().stream()
+            .anyMatch(file -> InheritedFileReader.findReader(file).isPresent())) {
+      // An agent would log the extra cells of those files.
+      recorder.recordLoss(
+          store.getTableName(),
+          "family " + after.family() + " has new limits, and files of a restore by cloning");
       raises.add(raise);
     } else if (ordered || after.exceeds(raise.before())) {
       StoreMarker other = markers.get(after.family());

@@ -140,10 +140,7 @@ final class StaleTombstoneGuard {
         || (majorTracker.equals(tracker) && request.isAllFiles());
   }
 
-  /**
-   * Reads nothing unless {@code mutation} has a put at or below {@code maxStaleTimestamp}, or
-   * deletes a version of a clone.
-   */
+  /** Reads nothing unless {@code mutation} has a put at or below {@code maxStaleTimestamp}. */
   void checkMutation(Mutation mutation) throws IOException {
     long now = EnvironmentEdgeManager.currentTime();
     for (Map.Entry<byte[], List<Cell>> family : mutation.getFamilyCellMap().entrySet()) {
@@ -153,9 +150,6 @@ final class StaleTombstoneGuard {
                   cell -> !CellUtil.isDelete(cell) && getTimestamp(cell, now) <= maxStaleTimestamp)
               .toList();
       HStore store = region.getStore(family.getKey());
-      if (store != null && ExcessVersions.mayUncoverVersion(region, store, family.getValue())) {
-        throw requestPurge(store, SearchResult.FOUND);
-      }
       if (puts.isEmpty() || store == null) {
         continue;
       }
@@ -307,7 +301,7 @@ final class StaleTombstoneGuard {
           isMajor ? majorTracker : selectiveTracker);
     }
     return new RegionTooBusyException(
-        "a tombstone from before the promotion or restore of table %s would mask this write, or an old version would outlive it; retry after the requested compaction of store %s, for which compactions must be enabled"
+        "a tombstone from before the promotion or restore of table %s would mask this write; retry after the requested compaction of store %s, for which compactions must be enabled"
             .formatted(store.getTableName(), store));
   }
 }

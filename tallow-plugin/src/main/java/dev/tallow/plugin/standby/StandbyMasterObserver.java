@@ -155,7 +155,7 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     boolean keepsFamilies =
         modified.getColumnFamilyNames().containsAll(current.getColumnFamilyNames());
     runGuarded(() -> checkTable(table, keepsFamilies));
-    return modified;
+    return ClonedTable.keepAttributes(current, modified);
   }
 
   @Override

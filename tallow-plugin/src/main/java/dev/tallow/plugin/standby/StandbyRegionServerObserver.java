@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Configures WALs, their splits and region replication before a RegionServer has a region, and
- * serves {@link CellBlockService}, {@link RowReadService} and {@link RegionRoles}.
+ * serves {@link CellBlockService}, {@link RowReadService}, {@link CloneSupport} and {@link
+ * RegionRoles}.
  */
 public final class StandbyRegionServerObserver
     implements RegionServerCoprocessor, RegionServerObserver {
@@ -53,6 +54,7 @@ public final class StandbyRegionServerObserver
                 CellBlockService.createService(() -> Objects.requireNonNull(services))),
             CompressedRpc.decorateService(
                 RowReadService.createService(() -> Objects.requireNonNull(services))),
+            CloneSupport.createService(),
             RegionRoles.createService(() -> Objects.requireNonNull(services)));
   }
 

@@ -8,7 +8,10 @@ import java.io.IOException;
 
 /** Clones standby snapshots for the restores to the remote site. */
 public interface CloneCluster {
-  /** Creates a fenced staging namespace that no other attempt at the job uses. */
+  /**
+   * Creates a fenced staging namespace that no other attempt at the job uses. Refused unless every
+   * RegionServer can serve a clone.
+   */
   Staging createStaging(RestoreSpec spec) throws IOException;
 
   /** Drops the namespaces that {@link #createStaging} made for the job {@code jobId}. */
@@ -21,11 +24,16 @@ public interface CloneCluster {
   interface Staging extends Closeable {
     StandbyReplica getReplica();
 
-    /** Creates the table as a clone of {@code snapshot}, with its recorded purges. */
-    void cloneSnapshot(int tableIndex, StandbySnapshot snapshot) throws IOException;
+    /**
+     * Creates the table as a clone of {@code snapshot}, with its recorded purges.
+     *
+     * @param sourceRegionCount the regions that the job counts against the target's limit
+     */
+    void cloneSnapshot(int tableIndex, StandbySnapshot snapshot, int sourceRegionCount)
+        throws IOException;
 
     /**
-     * Freezes the table for the job's publication.
+     * Reads every block of the table, and freezes it for the job's publication.
      *
      * @param maxStaleTimestamp bounds the stale tombstones, which must mask no client's write
      */

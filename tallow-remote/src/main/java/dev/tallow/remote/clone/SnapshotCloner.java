@@ -59,7 +59,7 @@ public record SnapshotCloner(
 
   @Override
   public List<TablePath> cloneTables(
-      RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables) throws IOException {
+      RestoreSpec spec, List<? extends TenantImage.TableImage> tables) throws IOException {
     try {
       requireSupportedRequest(spec.request());
       List<StandbySnapshot> records = listEarlierSnapshots(spec);
@@ -118,7 +118,7 @@ public record SnapshotCloner(
             .formatted(RestoreSettings.SNAPSHOT_THRESHOLD.key()));
   }
 
-  private TablePath tryCloneTable(Attempt attempt, int index, TenantImage.TableDefinition table)
+  private TablePath tryCloneTable(Attempt attempt, int index, TenantImage.TableImage table)
       throws IOException {
     String target = attempt.spec().tables().get(index).target();
     try {
@@ -142,7 +142,7 @@ public record SnapshotCloner(
     return "the clone failed: " + Failures.describeFailure(failure);
   }
 
-  private void cloneTable(Attempt attempt, int index, TenantImage.TableDefinition definition)
+  private void cloneTable(Attempt attempt, int index, TenantImage.TableImage definition)
       throws IOException {
     RestoreSpec spec = attempt.spec();
     String table = spec.tables().get(index).source();
@@ -157,7 +157,7 @@ public record SnapshotCloner(
     if (obstacle.isPresent()) {
       throw new RefusedException(obstacle.get().reason());
     }
-    attempt.staging().cloneSnapshot(index, snapshot);
+    attempt.staging().cloneSnapshot(index, snapshot, definition.getSplitKeys().size() + 1);
     StandbyState.Tombstones tombstones =
         new LogReplay(attempt.context(), attempt.state(), attempt.staging().getReplica(), table)
             .applyLog(snapshot.from(), snapshot.to(), spec.cut(), snapshot.tombstones());

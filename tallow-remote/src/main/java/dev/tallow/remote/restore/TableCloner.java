@@ -10,7 +10,7 @@ public interface TableCloner {
    * Builds and seals each table that it can, so that {@link RestoreTarget#publish} finds it.
    * Returns the paths of all {@code tables}, in the spec's order.
    */
-  List<TablePath> cloneTables(RestoreSpec spec, List<? extends TenantImage.TableDefinition> tables)
+  List<TablePath> cloneTables(RestoreSpec spec, List<? extends TenantImage.TableImage> tables)
       throws IOException;
 
   /** Removes the staging tables of every call of {@link #cloneTables} for {@code spec}. */

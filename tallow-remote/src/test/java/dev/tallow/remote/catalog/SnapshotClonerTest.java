@@ -111,7 +111,9 @@ class SnapshotClonerTest extends StandbyProtectionTestBase {
             List.of(new RestoreSpec.Table(TABLE, TABLE)),
             List.of());
     return cloner
-        .cloneTables(spec, List.of(createStub(TenantImage.TableDefinition.class, Map.of())))
+        .cloneTables(
+            spec,
+            List.of(createStub(TenantImage.TableImage.class, Map.of("getSplitKeys", List.of()))))
         .get(0);
   }
 }
