@@ -106,6 +106,9 @@ final class CopyVerifier {
     if (tryRecordPromotion(holder, standby)) {
       return false;
     }
+    if (holder != null && holder.frozenBranch() == 0) {
+      ReloadGuard.checkEarlierCopy(context, state.controls(), holder);
+    }
     // This precedes verifyFailover, which raises the epoch that is the evidence.
     if (holder != null && isAheadOfStoppedState(holder, state)) {
       CatalogState current = catalog.refresh();

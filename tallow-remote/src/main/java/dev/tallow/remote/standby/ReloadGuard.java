@@ -8,7 +8,9 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.CopyConflict;
+import dev.tallow.remote.catalog.RepositoryLayout;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.Window;
@@ -50,6 +52,32 @@ final class ReloadGuard {
         describeKeptCopy(copyTime));
     context.catalog().updateStandby(standby -> CopyConflict.addEvidence(standby, copyTime, false));
     return false;
+  }
+
+  /**
+   * Throws {@link RefusedException} if {@code holder} is the copy of an earlier id that the
+   * repository has lost, and that no operator has released. The claim of a later id ends the
+   * records by which {@link #tryAdmitLoad} would recognize that copy.
+   */
+  static void checkEarlierCopy(
+      StandbyContext context, Controls controls, StandbyCluster.Holder holder) throws IOException {
+    TenantId tenant = context.catalog().getTenant();
+    TenantId earlier = new TenantId(tenant.name(), holder.incarnation());
+    if (holder.incarnation() < tenant.incarnation()
+        && !holder.promoted()
+        && !holder.tables().isEmpty()
+        && getAppliedTime(holder) > 0
+        && controls.divergences().isEmpty()
+        && (controls.getLastHoldVersion() == 0 || controls.hold() != null)
+        && context
+            .storage()
+            .objects()
+            .list(RepositoryLayout.getTenantDirectory(earlier))
+            .isEmpty()) {
+      throw new RefusedException(
+          "the standby keeps the copy of %s, which the repository lacks; save the tables that you need, and run 'tallow release %s' to let the new namespace replace it"
+              .formatted(earlier, tenant.name()));
+    }
   }
 
   /** Returns the end of the last step or load that {@code holder} has completed, or zero. */

@@ -222,6 +222,21 @@ class ReloadGuardTest extends StandbyProtectionTestBase {
   }
 
   @Test
+  void laterIdReplacesTheCopyOfAnIdThatTheRepositoryLacksOnlyAfterARelease() throws Exception {
+    advanceStandby();
+    createEmptySuccessor();
+    fixture.storage.objects().delete(fixture.catalog.getDirectory());
+    TenantRepository successor = fixture.repository.open(SUCCESSOR);
+
+    assertThatThrownBy(() -> runApplierOnce(successor)).hasMessageContaining("tallow release acme");
+
+    assertThat(replicaCalls).isEmpty();
+    successor.setHold(null);
+    runApplierOnce(successor);
+    assertThat(successor.refresh().standby().phase()).isEqualTo(Phase.BASELINING);
+  }
+
+  @Test
   void reloadAfterAGapNeedsNoOperator() throws Exception {
     mark = syncPoint;
     recordedTarget = StandbyCluster.Target.ofCommitted(mark);
