@@ -1,5 +1,7 @@
 package dev.tallow.common.group;
 
+import com.google.common.collect.Lists;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.Trash;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -28,17 +31,22 @@ public final class GroupCollector {
 
   private static final int MAX_SKIP_COUNT = 1_000;
 
+  /** On S3, one deletion after another would barely keep pace with the packs and their copies. */
+  private static final int DELETE_BATCH_SIZE = 4;
+
   private final GroupLogs logs;
   private final TailCatalog catalog;
+  private final Executor executor;
   private final IsolatedCalls calls;
 
   /** By log, the sequence at which the last pass found a pack that was not committed. */
   private final Map<String, Long> pendingSequences = new ConcurrentHashMap<>();
 
-  /** {@code executor} runs the reads of the tenants' catalogs. */
+  /** {@code executor} runs the reads of the tenants' catalogs, and the deletions. */
   public GroupCollector(GroupLogs logs, TailCatalog catalog, Executor executor) {
     this.logs = logs;
     this.catalog = catalog;
+    this.executor = executor;
     this.calls = new IsolatedCalls(executor, CATALOG_TIMEOUT);
   }
 
@@ -165,8 +173,10 @@ public final class GroupCollector {
         trash.delete(directory);
         return;
       }
-      for (String name : state.selectGarbage(names)) {
-        if (!trash.deleteObject(directory + "/" + name)) {
+      for (List<String> batch : Lists.partition(state.selectGarbage(names), DELETE_BATCH_SIZE)) {
+        List<Callable<Boolean>> deletions =
+            Lists.transform(batch, name -> () -> trash.deleteObject(directory + "/" + name));
+        if (IoFutures.callAll(deletions, executor).contains(false)) {
           return;
         }
       }

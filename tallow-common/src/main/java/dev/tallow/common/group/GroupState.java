@@ -48,7 +48,8 @@ public record GroupState(
    * have been listed before this state was read, so that an absent tail is a removed one.
    */
   List<String> selectGarbage(Collection<String> names) {
-    Set<String> neededNames = packs.stream().map(Pack::formatName).collect(Collectors.toSet());
+    Set<String> neededNames =
+        packs.stream().flatMap(pack -> pack.listNames().stream()).collect(Collectors.toSet());
     return names.stream()
         .filter(
             name ->
@@ -63,7 +64,7 @@ public record GroupState(
   private boolean isObsoleteRelocation(long tailId, String name) {
     Tail tail = tails.get(tailId);
     return tail == null
-        || (tail.relocatedPack() != null && !tail.relocatedPack().formatName().equals(name));
+        || (tail.relocatedPack() != null && !tail.relocatedPack().listNames().contains(name));
   }
 
   List<Pack> listPacks(Tail tail) {

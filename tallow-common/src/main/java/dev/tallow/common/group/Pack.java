@@ -1,5 +1,6 @@
 package dev.tallow.common.group;
 
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -13,6 +14,9 @@ import java.util.regex.Pattern;
  * @param indexLength of each of the index's two copies
  */
 public record Pack(Kind kind, long number, long nonce, int indexOffset, int indexLength) {
+  /** Precedes a pack's name in that of its second copy. */
+  static final String COPY_PREFIX = "copy-";
+
   /** Whose frames a pack holds. */
   public enum Kind {
     /** One frame of each tail of a group commit. */
@@ -25,16 +29,25 @@ public record Pack(Kind kind, long number, long nonce, int indexOffset, int inde
 
     Kind(String prefix) {
       this.prefix = prefix;
-      this.namePattern = Pattern.compile(prefix + "-(\\d{1,18})-\\p{XDigit}+");
+      this.namePattern =
+          Pattern.compile("(?:" + COPY_PREFIX + ")?" + prefix + "-(\\d{1,18})-\\p{XDigit}+");
     }
 
-    /** Returns the {@link Pack#number} in {@code name}, if that names a pack of this kind. */
+    /**
+     * Returns the {@link Pack#number} in {@code name}, if that names a pack of this kind or its
+     * copy.
+     */
     OptionalLong parseNumber(String name) {
       Matcher matcher = namePattern.matcher(name);
       return matcher.matches()
           ? OptionalLong.of(Long.parseLong(matcher.group(1)))
           : OptionalLong.empty();
     }
+  }
+
+  /** Returns the names of the pack and of its copy, within its log's directory. */
+  List<String> listNames() {
+    return List.of(formatName(), COPY_PREFIX + formatName());
   }
 
   /** Returns the name within its log's directory. */

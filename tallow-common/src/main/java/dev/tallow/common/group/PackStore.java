@@ -6,6 +6,7 @@ import com.google.common.util.concurrent.RateLimiter;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.OverlappingStore;
 import dev.tallow.common.store.UnreadableObjectException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -62,10 +63,22 @@ final class PackStore {
     return getDirectory(log) + "/" + pack.formatName();
   }
 
-  /** Makes the pack durable. Nothing may refer to it before this call returns. */
+  private static String getCopyName(String log, Pack pack) {
+    return getDirectory(log) + "/" + Pack.COPY_PREFIX + pack.formatName();
+  }
+
+  /**
+   * Makes the pack durable in two objects, because the source releases a confirmed range long
+   * before a fold would find it damaged. Nothing may refer to it before this call returns.
+   */
   void storePack(String log, PackBuilder.Built built) throws IOException {
     String name = getName(log, built.pack());
-    store.createUnique(name, built.content());
+    // The name has a nonce, so an object that exists already is from a retry of this request.
+    OverlappingStore.createInOrder(
+        store,
+        () -> store.createUnique(name, built.content()),
+        getCopyName(log, built.pack()),
+        built.content());
     writeCache(name, built.content());
   }
 
@@ -120,7 +133,8 @@ final class PackStore {
     if (index.isEmpty()) {
       index =
           readRange(
-              name,
+              log,
+              pack,
               pack.indexOffset(),
               2 * pack.indexLength(),
               copies -> PackIndex.parse(documents, name, pack, copies));
@@ -134,7 +148,7 @@ final class PackStore {
   /** Returns nothing if the frame is missing or corrupt, and throws if that is unknown. */
   <T> Optional<T> readFrame(String log, Pack pack, PackIndex.Entry entry, Parser<T> parser)
       throws IOException {
-    return readRange(getName(log, pack), entry.offset(), entry.length(), parser);
+    return readRange(log, pack, entry.offset(), entry.length(), parser);
   }
 
   /** Returns a frame's bytes without its key; nothing if no copy has the entry's checksum. */
@@ -152,13 +166,28 @@ final class PackStore {
         });
   }
 
-  private <T> Optional<T> readRange(String name, int offset, int length, Parser<T> parser)
+  private <T> Optional<T> readRange(String log, Pack pack, int offset, int length, Parser<T> parser)
       throws IOException {
+    String name = getName(log, pack);
     try {
       return Optional.of(parser.parse(cache.read(name, offset, length)));
     } catch (IOException e) {
       LOG.debug("the local cache has no intact copy of {}", name, e);
     }
+    Optional<T> result;
+    try {
+      result = readStoredRange(name, offset, length, parser);
+    } catch (UnreadableObjectException e) {
+      return Optional.of(
+          readStoredRange(getCopyName(log, pack), offset, length, parser).orElseThrow(() -> e));
+    }
+    return result.isPresent()
+        ? result
+        : readStoredRange(getCopyName(log, pack), offset, length, parser);
+  }
+
+  private <T> Optional<T> readStoredRange(String name, int offset, int length, Parser<T> parser)
+      throws IOException {
     try {
       byte[] stored = store.readUpTo(name, offset, length);
       failures.reset(name + ":" + offset);

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import com.google.common.reflect.Reflection;
 import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.model.ObjectRef;
 import dev.tallow.common.model.Segment;
@@ -14,7 +13,6 @@ import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.RunFormat;
-import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.common.work.Task;
 import dev.tallow.common.work.TaskRunner;
 import java.io.IOException;
@@ -159,19 +157,6 @@ class GroupLogFaultTest extends GroupLogFixture {
 
   @Test
   @ExpectedToFail(
-      value = "a confirmed range is never stored again",
-      withExceptions = AssertionError.class)
-  void frameThatIsLostBeforeItsFoldIsRepairedFromTheSource() throws IOException {
-    first.commitRound(10);
-    store.delete(listPacks().get(0));
-
-    first.commitFrame(ACME, createFrame(ACME, 10));
-
-    assertThat(foldAndDescribe(ACME)).containsExactly("15");
-  }
-
-  @Test
-  @ExpectedToFail(
       value = "a writer makes one commit at a time",
       withExceptions = AssertionError.class)
   void packWriteThatHangsDoesNotDelayAnotherTenantsFrame() throws Exception {
@@ -300,18 +285,9 @@ class GroupLogFaultTest extends GroupLogFixture {
   @Test
   void packWithoutAReadableReplicaBecomesAGap() throws Exception {
     first.commitRound(10);
-    String unreadablePack = listPacks().get(0);
+    String unreadablePack = deleteCopy(listPacks().get(0));
     first.commitRound(20);
-    ObjectStore intact = store;
-    store =
-        Reflection.newProxy(
-            ObjectStore.class,
-            (proxy, method, arguments) -> {
-              if (arguments != null && unreadablePack.equals(arguments[0])) {
-                throw new UnreadableObjectException(unreadablePack, new IOException("no replica"));
-              }
-              return invokeMethod(intact, method, arguments);
-            });
+    makeUnreadable(unreadablePack);
 
     runAfterTimeout(() -> second.folder.foldTenant(ACME));
 
@@ -321,7 +297,7 @@ class GroupLogFaultTest extends GroupLogFixture {
   @Test
   void relocationCopiesTheIntactCachedFrames() throws IOException {
     first.commitRound(10);
-    String pack = listPacks().get(0);
+    String pack = deleteCopy(listPacks().get(0));
     byte[] damaged = store.read(pack);
     damaged[0]++;
     store.replace(pack, damaged);

@@ -14,6 +14,7 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.store.UnreadableObjectException;
 import dev.tallow.common.work.Task;
 import dev.tallow.tests.simulation.MemoryObjectStore;
 import java.io.IOException;
@@ -133,6 +134,25 @@ abstract class GroupLogFixture {
         .filter(name -> name.startsWith("shared-"))
         .map(name -> packs + "/" + name)
         .toList();
+  }
+
+  /** Leaves {@code pack} as its only object, and returns that name. */
+  String deleteCopy(String pack) throws IOException {
+    store.delete(pack.replace("/shared-", "/" + Pack.COPY_PREFIX + "shared-"));
+    return pack;
+  }
+
+  void makeUnreadable(String name) {
+    ObjectStore intact = store;
+    store =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (proxy, method, arguments) -> {
+              if (arguments != null && name.equals(arguments[0])) {
+                throw new UnreadableObjectException(name, new IOException("no replica"));
+              }
+              return invokeMethod(intact, method, arguments);
+            });
   }
 
   /** Folds on a server without cached packs, and describes the gaps and the writes. */

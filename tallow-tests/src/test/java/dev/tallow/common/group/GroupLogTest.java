@@ -23,13 +23,13 @@ import org.junit.jupiter.api.Test;
 /** Single histories of the group log, on a directory. The simulation has the random ones. */
 class GroupLogTest extends GroupLogFixture {
   @Test
-  void commitOfManyTenantsCreatesOnePackAndOneCommit() throws IOException {
+  void commitOfManyTenantsCreatesOnePackItsCopyAndOneCommit() throws IOException {
     first.calls.clear();
     first.commitRound(10);
 
     assertThat(first.calls)
         .filteredOn(call -> !call.startsWith("read"))
-        .containsExactly("createUnique", "create", "list");
+        .containsExactly("createUnique", "create", "create", "list");
   }
 
   @Test
@@ -140,7 +140,7 @@ class GroupLogTest extends GroupLogFixture {
   @Test
   void l5DamageAtAnyOffsetOfAPackCostsAtMostOneFrame() throws IOException {
     first.commitRound(10);
-    String name = listPacks().get(0);
+    String name = deleteCopy(listPacks().get(0));
     byte[] content = store.read(name);
     List<Integer> lostCounts = new ArrayList<>();
     for (int offset = 0; offset < content.length; offset += 5) {
@@ -164,7 +164,7 @@ class GroupLogTest extends GroupLogFixture {
     first.writer.submitFrame(BETA, LogFrame.ofIdle(0, 20, 30));
     first.commitFrame(ACME, createFrame(ACME, 20));
     first.commitRound(30);
-    store.delete(listPacks().get(1));
+    store.delete(deleteCopy(listPacks().get(1)));
 
     assertThat(foldAndDescribe(ACME)).containsExactly("15", "CORRUPTION (20, 30]", "35");
     assertThat(foldAndDescribe(BETA)).containsExactly("15", "35");
@@ -173,7 +173,7 @@ class GroupLogTest extends GroupLogFixture {
   @Test
   void l5WriterFoldsALostPackFromItsCache() throws IOException {
     first.commitRound(10);
-    store.delete(listPacks().get(0));
+    store.delete(deleteCopy(listPacks().get(0)));
 
     first.folder.foldTenant(ACME);
 

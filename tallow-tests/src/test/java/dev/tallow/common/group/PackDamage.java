@@ -15,7 +15,10 @@ import java.util.Random;
 public final class PackDamage {
   private PackDamage() {}
 
-  /** Deletes a pack, truncates it or flips a bit, and returns the tenants that may lose a frame. */
+  /**
+   * Deletes a pack's copy. Then deletes the pack, truncates it or flips a bit, and returns the
+   * tenants that may lose a frame.
+   */
   public static List<TenantId> damageRandomPack(Storage storage, String log, Random random)
       throws IOException {
     GroupState state =
@@ -41,6 +44,7 @@ public final class PackDamage {
     int offset = entry.offset() + (int) (random.nextDouble() * entry.length());
     int kind = random.nextInt(3);
     store.delete(name);
+    store.delete(PackStore.getDirectory(log) + "/" + Pack.COPY_PREFIX + pack.formatName());
     if (kind == 0) {
       content[offset] ^= 1;
       store.create(name, content);

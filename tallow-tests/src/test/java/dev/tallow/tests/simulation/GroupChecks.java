@@ -207,7 +207,7 @@ final class GroupChecks {
       for (ObjectStore.Entry pack : objects) {
         long age = scheduler.getTime() - pack.modifiedTime();
         require(
-            !pack.name().startsWith("shared-")
+            !pack.name().contains("shared-")
                 || age <= MAX_PACK_TICKS * scheduler.scenario.tickMillis(),
             "PacksAreDeleted",
             "%s/%s is %d ms old",
