@@ -1,6 +1,5 @@
 package dev.tallow.common.group;
 
-import com.google.common.collect.Lists;
 import dev.tallow.common.model.TenantId;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,7 +33,8 @@ public record Tail(
 
   /**
    * A standby's sync point passes over the idle range before a frame that it has not applied. It
-   * would go back if the tail forgot that range, so the newest ones are kept.
+   * would go back if the tail forgot that range. So this many of the newest ones are kept, and as
+   * many from the time of the last step, with the one that follows them.
    */
   private static final int KEPT_IDLE_RANGE_COUNT = 3;
 
@@ -70,14 +70,20 @@ public record Tail(
     return summaries.isEmpty() ? releasedTo : summaries.get(summaries.size() - 1).to();
   }
 
+  /** Keeps the summaries of the newest idle ranges, and of the {@code oldestCount} oldest ones. */
+  private List<FrameSummary> removeSuperseded(FrameSummary last, int oldestCount) {
+    List<FrameSummary> idle = summaries.stream().filter(FrameSummary::followsIdleRange).toList();
+    List<FrameSummary> kept = new ArrayList<>(idle.subList(0, Math.min(oldestCount, idle.size())));
+    kept.addAll(idle.subList(Math.max(0, idle.size() - KEPT_IDLE_RANGE_COUNT), idle.size()));
+    List<FrameSummary> remaining = new ArrayList<>(summaries);
+    remaining.removeIf(
+        earlier ->
+            earlier.to() < last.to() && earlier.isSupersededBy(last) && !kept.contains(earlier));
+    return remaining;
+  }
+
   Tail withFrame(TailPosition newEnd, FrameSummary summary) {
-    List<FrameSummary> kept =
-        Lists.reverse(summaries).stream()
-            .filter(FrameSummary::followsIdleRange)
-            .limit(KEPT_IDLE_RANGE_COUNT)
-            .toList();
-    List<FrameSummary> extended = new ArrayList<>(summaries);
-    extended.removeIf(earlier -> earlier.isSupersededBy(summary) && !kept.contains(earlier));
+    List<FrameSummary> extended = removeSuperseded(summary, KEPT_IDLE_RANGE_COUNT + 1);
     extended.add(summary);
     return new Tail(
         tenant,
@@ -138,7 +144,7 @@ public record Tail(
         lastPack,
         relocatedPack,
         step,
-        summaries,
+        summaries.isEmpty() ? summaries : removeSuperseded(summaries.get(summaries.size() - 1), 0),
         releasedTo);
   }
 

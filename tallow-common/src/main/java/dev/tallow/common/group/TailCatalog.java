@@ -32,6 +32,13 @@ public interface TailCatalog {
     return refreshAttachments(tenant);
   }
 
+  /**
+   * Returns the time up to which the tenant's standby follows the log, or {@link Long#MAX_VALUE}.
+   */
+  default long findStandbyWatermark(TenantId tenant) throws IOException {
+    return Long.MAX_VALUE;
+  }
+
   /** Stores a part under a new name. The catalog collects it if no fold comes to refer to it. */
   ObjectRef storePart(TenantId tenant, RunFormat.Encoded part) throws IOException;
 }

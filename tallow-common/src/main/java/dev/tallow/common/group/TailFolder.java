@@ -169,9 +169,27 @@ public final class TailFolder {
       segments.add(gap);
       start = gap.to();
     }
+    long idleEnd = findIdleEnd(frames, catalog.findStandbyWatermark(tenant));
+    if (idleEnd > start) {
+      segments.addAll(merger.mergeFrames(start, idleEnd, selectFrames(frames, start, idleEnd)));
+      start = idleEnd;
+    }
     long to = scan.end().time();
     segments.addAll(merger.mergeFrames(start, to, selectFrames(frames, start, to)));
     return segments;
+  }
+
+  /**
+   * Returns the start of the first frame after {@code watermark} if an idle range precedes it, or
+   * zero. The standby's sync point has passed that range, and would go back if a merge hid it.
+   */
+  private static long findIdleEnd(List<LogFrame> frames, long watermark) {
+    return frames.stream()
+        .filter(frame -> frame.getTo() > watermark)
+        .findFirst()
+        .map(LogFrame::getFrom)
+        .filter(from -> from > watermark)
+        .orElse(0L);
   }
 
   private static List<LogFrame> selectFrames(List<LogFrame> frames, long from, long to) {

@@ -115,6 +115,12 @@ final class CatalogLog {
     return log.getCached().state();
   }
 
+  /** Returns the cached standby state, with the steps of the tails that are readable. */
+  StandbyState getStandby() throws IOException {
+    CatalogState committed = getCommitted();
+    return CompletedStep.advanceState(committed, readStandbySteps(committed)).standby();
+  }
+
   /** As {@link #getCommitted}, with every commit completed before this call. */
   CatalogState refreshCommitted() throws IOException {
     return log.refresh().state();

@@ -101,6 +101,12 @@ public final class RepositoryTails implements TailCatalog {
   }
 
   @Override
+  public long findStandbyWatermark(TenantId tenant) throws IOException {
+    StandbyState standby = repository.open(tenant).getLog().getStandby();
+    return standby.phase() == StandbyState.Phase.FOLLOWING ? standby.watermark() : Long.MAX_VALUE;
+  }
+
+  @Override
   public ObjectRef storePart(TenantId tenant, RunFormat.Encoded part) throws IOException {
     return repository.open(tenant).storePart(part.object(), part.content());
   }

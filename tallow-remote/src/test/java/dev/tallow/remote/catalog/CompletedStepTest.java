@@ -19,6 +19,8 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The steps that a tail records, as every server reads them. */
 class CompletedStepTest {
@@ -143,6 +145,27 @@ class CompletedStepTest {
     recordStep(lostWatermark, sendFrame(false));
 
     assertThat(readSyncPoint()).isEqualTo(start);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "8, false", "8, true"})
+  void syncPointOfAStoppedStandbyStaysAtTheEndOfItsIdleRange(int frameCount, boolean isFolded)
+      throws IOException {
+    for (int count = 0; count < 8; count++) {
+      sendFrame(true);
+      recordStep(start, sendFrame(false));
+    }
+    long idleEnd = sendFrame(true);
+    for (int count = 0; count < frameCount; count++) {
+      sendFrame(false);
+      sendFrame(true);
+    }
+
+    if (isFolded) {
+      fixture.catalog.foldFrames();
+    }
+
+    assertThat(readSyncPoint()).isEqualTo(idleEnd);
   }
 
   @Test
