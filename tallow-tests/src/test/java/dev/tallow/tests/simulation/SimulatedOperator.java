@@ -96,12 +96,24 @@ final class SimulatedOperator {
     scheduler.count(held ? "hold" : "hold release");
   }
 
+  /**
+   * With both stores replaced, nothing shows that the source still has what only the standby may
+   * hold. After any other fault, a standby that waits for an operator violates P5.
+   */
+  private boolean awaitsRelease(CatalogState state) {
+    String error = state.standby().error();
+    return simulation.spoolSwap.isDone()
+        && simulation.repositorySwap.isDone()
+        && error != null
+        && error.contains("'tallow release ");
+  }
+
   private void releaseHoldsAfterFaults() throws IOException {
     for (TenantId tenant : simulation.repository.listTenants()) {
       if (!scheduler.injectsFaults()
           && simulation
               .findCatalog(tenant)
-              .filter(state -> state.controls().hold() != null)
+              .filter(state -> state.controls().hold() != null || awaitsRelease(state))
               .isPresent()) {
         postCommand(tenant, this::toggleHold);
       }
