@@ -1,6 +1,5 @@
 package dev.tallow.common.work;
 
-import dev.tallow.common.store.IoFutures;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -19,10 +18,16 @@ import java.util.stream.Collectors;
  */
 public final class PartitionedJob<K> {
   private final Set<K> isolatedKeys = ConcurrentHashMap.newKeySet();
-  private final IoFutures.Mapper<K, Boolean> isIsolated;
+  private final Partitioner<K> isIsolated;
   private final TaskRunner.KeyedTask<K> task;
   private final KeyedJob<K> mainJob;
   private final KeyedJob<K> isolatedJob;
+
+  /** Assigns a key to a partition. */
+  @FunctionalInterface
+  public interface Partitioner<K> {
+    boolean test(K key) throws IOException;
+  }
 
   /**
    * @param threadCount the size of each pool
@@ -33,7 +38,7 @@ public final class PartitionedJob<K> {
       String name,
       String isolatedName,
       int threadCount,
-      IoFutures.Mapper<K, Boolean> isIsolated,
+      Partitioner<K> isIsolated,
       TaskRunner.KeyedTask<K> task) {
     this.isIsolated = isIsolated;
     this.task = task;
@@ -65,7 +70,7 @@ public final class PartitionedJob<K> {
 
   private void runPass(K key, boolean isIsolatedPool) throws IOException, InterruptedException {
     if (isolatedKeys.contains(key) == isIsolatedPool) {
-      if (isIsolated.apply(key) == isIsolatedPool) {
+      if (isIsolated.test(key) == isIsolatedPool) {
         task.run(key);
         return;
       }
