@@ -1,5 +1,7 @@
 package dev.tallow.cli;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Comparators;
 import dev.tallow.common.primary.Site;
 import dev.tallow.rpc.api.ApiClient;
 import dev.tallow.rpc.api.RecoveryViews;
@@ -23,13 +25,18 @@ final class FailbackCommand extends Subcommand {
   @Parameters(paramLabel = "TENANT")
   String tenant;
 
-  @Option(names = "--timeout", paramLabel = "DURATION", description = "Default: no limit.")
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      description =
+          "For both steps together. Default: no limit for the rejoin, and 5m for the switchover.")
   @Nullable Duration timeout;
 
   @Mixin DryRunOption dryRun;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
     ApiClient api = getRemoteApi();
     Poller poller = new Poller(dryRun.isSet ? Duration.ZERO : timeout);
     RejoinView initial =
@@ -46,9 +53,12 @@ final class FailbackCommand extends Subcommand {
                 api, dryRun.isSet ? tenant : initial.tenant(), dryRun.isSet, poller)
             : initial;
     String promotedId = initial.promotedId();
+    Duration switchoverTimeout =
+        timeout == null
+            ? SwitchoverRun.DEFAULT_TIMEOUT
+            : Comparators.max(timeout.minus(stopwatch.elapsed()), Duration.ofMillis(1));
     SwitchoverRun switchover =
-        new SwitchoverRun(
-            this, Site.SOURCE, SwitchoverRun.DEFAULT_TIMEOUT, dryRun, new ArrayList<>());
+        new SwitchoverRun(this, Site.SOURCE, switchoverTimeout, dryRun, new ArrayList<>());
     boolean canSwitch =
         rejoined.site() == Site.REMOTE || rejoined.state() == RejoinView.State.COMPLETE;
     if (canSwitch) {
