@@ -9,10 +9,13 @@ import dev.tallow.common.config.SelectionSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.link.BarrierRequests;
+import dev.tallow.common.link.DrainMessages;
 import dev.tallow.common.link.LogTransport;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.link.SealRequests;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Stall;
@@ -20,11 +23,13 @@ import dev.tallow.common.work.TaskRunner;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.store.ObjectStores;
 import dev.tallow.hbase.store.StorageRequirements;
+import dev.tallow.hbase.wal.HBaseDrainCluster;
 import dev.tallow.hbase.wal.HBaseWalSource;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import dev.tallow.source.capture.RequestedBarriers;
 import dev.tallow.source.capture.Shards;
+import dev.tallow.source.capture.SourceDrains;
 import dev.tallow.source.spool.CappedSpool;
 import java.io.Closeable;
 import java.io.IOException;
@@ -32,6 +37,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 
@@ -41,6 +47,7 @@ import java.util.function.Supplier;
  */
 public final class EmbeddedAgent implements Closeable {
   private static final Duration BARRIER_INTERVAL = Duration.ofMillis(100);
+  private static final Duration DRAIN_INTERVAL = Duration.ofMillis(500);
 
   private final Closer resources = Closer.create();
   private final TaskRunner tasks = new TaskRunner();
@@ -51,6 +58,7 @@ public final class EmbeddedAgent implements Closeable {
    * @param settings an agent's, whose source is the remote HBase
    * @param ownership over the repository's tenants
    * @param fulls reaches only this server
+   * @param drains takes the drained times, and returns the tasks of this server's tenants
    */
   public record Host(
       Supplier<Settings> settings,
@@ -59,7 +67,8 @@ public final class EmbeddedAgent implements Closeable {
       Ownership ownership,
       LogTransport log,
       LinkClient fulls,
-      SealRequests requests) {}
+      SealRequests requests,
+      IoFutures.Mapper<Map<TenantId, Long>, DrainMessages.Tasks> drains) {}
 
   /** A server knows only the fulls of its own tenants, so no other process can take a share. */
   private record SoleWorker(Ownership tenants) implements Ownership {
@@ -132,6 +141,14 @@ public final class EmbeddedAgent implements Closeable {
           barriers.setRequests(Set.copyOf(pending.requests()));
           pipeline.capture().requestSeals(pending.sealTenants());
         });
+    SourceDrains drains =
+        new SourceDrains(
+            resources.register(new HBaseDrainCluster(site.getConfiguration(), spoolUri)),
+            pipeline.capture());
+    tasks.repeat(
+        "remote-drain",
+        () -> DRAIN_INTERVAL,
+        () -> drains.advanceDrains(host.drains().apply(drains.getDrainedTimes())));
     Ownership worker = new SoleWorker(host.ownership());
     FullService.startEmbedded(
         new AgentContext(settings, clock, worker, tasks, site, storage, spool),

@@ -24,6 +24,7 @@ import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.HoldRecords;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.RetentionRecords;
+import dev.tallow.remote.failover.DrainCoordinator;
 import dev.tallow.remote.receive.FrameReceiver;
 import dev.tallow.rpc.BindingMonitor;
 import dev.tallow.rpc.Daemon;
@@ -43,6 +44,7 @@ import dev.tallow.server.link.GroupLogService;
 import dev.tallow.server.link.LinkServer;
 import dev.tallow.server.primary.PrimaryService;
 import dev.tallow.server.recovery.BranchService;
+import dev.tallow.server.recovery.DirectFences;
 import dev.tallow.server.recovery.DrainRunner;
 import dev.tallow.server.recovery.RecoveryService;
 import dev.tallow.server.restore.OverflowStorage;
@@ -96,11 +98,7 @@ public final class Server {
     BalancedOwnership ownership = new BalancedOwnership(membership, plainStorage);
     Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
     Repository repository = openRepository(storage, site, file);
-    HoldRecords.Markers fullMarkers = new HBaseHoldMarkers(site.getConfiguration(), "fulls");
-    tasks.repeat(
-        "full-records",
-        () -> FULL_RECORD_INTERVAL,
-        () -> repository.getFullRecords().synchronizeMarkers(fullMarkers));
+    startFullRecords(tasks, site, repository);
     ServerContext context =
         new ServerContext(file, clock, ownership, tasks, site, storage, repository);
 
@@ -122,8 +120,9 @@ public final class Server {
     LinkHandlers handlers = link.getHandlers();
     SealRequests seals = new SealRequests();
     FullReceiver.start(context, Site.SOURCE, handlers, seals);
+    DrainCoordinator drains = new DrainCoordinator(repository, promotions::openCatalog, clock);
     RemoteCaptureService capture =
-        daemon.register(RemoteCaptureService.start(context, repository, frames, standby));
+        daemon.register(RemoteCaptureService.start(context, repository, frames, standby, drains));
     Function<Site, SealRequests> sealsBySite =
         primary -> primary == Site.SOURCE ? seals : capture.getRequests();
     BackfillHandlers.register(repository, ownership, handlers);
@@ -131,9 +130,10 @@ public final class Server {
     handlers.register(ServerLink.LIST_SEAL_REQUESTS, (poll, payload) -> seals.listTenants());
     handlers.register(ServerLink.POLL_BARRIERS, (poll, payload) -> seals.answerPoll(poll));
 
-    DrainRunner.start(context, promotions, handlers, seals);
+    DrainRunner.start(context, drains, handlers, sealsBySite);
     LoadHandlers.register(handlers, standbys.getAgentLoads(), storage, returnBudget);
-    BranchService.start(context, repository, standby, handlers);
+    BranchService branches = BranchService.start(context, repository, standby, handlers);
+    DirectFences.start(context, standbys.getClusters(), drains, branches);
     List<Route> recoveryRoutes =
         new ArrayList<>(
             RecoveryService.start(
@@ -153,6 +153,15 @@ public final class Server {
               api.setHealthFailure(cause);
             })
         .startProbing(tasks, new WriteProbe(plainStorage.objects(), membership));
+  }
+
+  private static void startFullRecords(TaskRunner tasks, HBaseSite site, Repository repository)
+      throws IOException {
+    HoldRecords.Markers markers = new HBaseHoldMarkers(site.getConfiguration(), "fulls");
+    tasks.repeat(
+        "full-records",
+        () -> FULL_RECORD_INTERVAL,
+        () -> repository.getFullRecords().synchronizeMarkers(markers));
   }
 
   private static Repository openRepository(Storage storage, HBaseSite site, SettingsFile file)

@@ -11,6 +11,7 @@ import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Term;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.wal.SourceFences;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.primary.PrimarySite;
 import dev.tallow.remote.standby.CopyEligibility;
@@ -43,6 +44,7 @@ public final class OfflinePromotion implements Closeable {
     for (String namespace : new TreeSet<>(source.getRecords().listNamespaces())) {
       SiteRecord record = requireRecord(namespace);
       if (record.role() != SiteRole.PRIMARY
+          || !listFences(namespace).isEmpty()
           || !source.getRecords().readState(record.tenant()).isApplied()) {
         namespaces.add(namespace);
       }
@@ -55,6 +57,11 @@ public final class OfflinePromotion implements Closeable {
     SiteRecord record = requireRecord(namespace);
     if (!source.hasNamespace(namespace)) {
       throw new RefusedException("the source has no copy of tenant " + namespace);
+    }
+    if (!keepsCopy && record.role() == SiteRole.PRIMARY && !listFences(namespace).isEmpty()) {
+      throw new RefusedException(
+          "a promotion has fenced the source's copy of tenant %s, which may lack the remote site's later writes; add --keep-copy to promote it as it is"
+              .formatted(namespace));
     }
     if (keepsCopy || record.role() == SiteRole.PRIMARY) {
       return;
@@ -83,7 +90,8 @@ public final class OfflinePromotion implements Closeable {
     PrimarySite.State state = source.getRecords().readState(tenant);
     String text = String.valueOf(state.recordText());
     SiteRecord record = SiteRecord.tryParse(text).orElseThrow(() -> createRefusal(namespace));
-    if (record.role() != SiteRole.PRIMARY) {
+    List<TenantId> fences = listFences(namespace);
+    if (record.role() != SiteRole.PRIMARY || !fences.isEmpty()) {
       long now = System.currentTimeMillis();
       Fence fence = source.readFence(namespace);
       if (fence != null && !fence.promoted()) {
@@ -104,6 +112,19 @@ public final class OfflinePromotion implements Closeable {
               .format(MasterKeys.generate());
     }
     source.getRecords().applyRecord(tenant, state, text);
+    for (TenantId fence : fences) {
+      openFences().releaseDrainFence(fence);
+    }
+  }
+
+  private List<TenantId> listFences(String namespace) throws IOException {
+    return openFences().listFences().stream()
+        .filter(fence -> fence.name().equals(namespace))
+        .toList();
+  }
+
+  private SourceFences openFences() throws IOException {
+    return new SourceFences(source.getSite().getConfiguration());
   }
 
   private SiteRecord requireRecord(String namespace) throws IOException {

@@ -12,6 +12,7 @@ import dev.tallow.remote.catalog.RepositoryLayout;
 import dev.tallow.remote.catalog.StoredChunks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -55,7 +56,11 @@ final class StoredBytesMeter {
 
   /** Counts unfolded frames and quarantined segments too, and reads no page. */
   static long sumLogBytes(CatalogState state) {
-    return Stream.concat(state.log().stream(), state.getQuarantine().segments().stream())
+    return Stream.of(
+            state.log(),
+            state.getQuarantine().segments(),
+            state.getQuarantine().listUnsentSegments())
+        .flatMap(List::stream)
         .mapToLong(Segment::getStoredBytes)
         .sum();
   }

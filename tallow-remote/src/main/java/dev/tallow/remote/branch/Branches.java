@@ -13,6 +13,7 @@ import dev.tallow.remote.catalog.CatalogUpdate;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Divergences;
+import dev.tallow.remote.catalog.Fencing;
 import dev.tallow.remote.catalog.FullRecords;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.RetentionRecords;
@@ -236,6 +237,7 @@ public final class Branches {
           "tenant %s has failed back, and this token is bound to its promoted copy; ask the operator for a new token, or restore %s for that copy's last backup"
               .formatted(tenant.name(), tenant));
     }
+    cut.ifPresent(value -> requireNoOfflineWrites(tenant, state, value));
     for (Controls.Divergence divergence : state.controls().divergences()) {
       if (cut.filter(value -> isNewest ? value < divergence.to() : divergence.contains(value))
           .isPresent()) {
@@ -243,6 +245,21 @@ public final class Branches {
             "tenant %s was promoted at %s; ask the operator to restore its promoted copy, or restore %s for the source's writes that never reached that copy"
                 .formatted(tenant.name(), Instant.ofEpochMilli(divergence.from()), tenant));
       }
+    }
+  }
+
+  /** Refuses a cut of the remote site that lacks the writes of an offline promotion's source. */
+  public static void requireNoOfflineWrites(TenantId tenant, CatalogState state, long cut) {
+    Fencing.OfflinePeriod period =
+        state.controls().getFencing().findOfflinePeriod(cut).orElse(null);
+    if (period != null) {
+      throw new RefusedException(
+          "the cuts of tenant %s from %s to %s lack the writes that the source took after its offline promotion; choose another time, or have the operator restore %s for the remote site's rows"
+              .formatted(
+                  tenant.name(),
+                  Instant.ofEpochMilli(period.from()),
+                  Instant.ofEpochMilli(period.to()),
+                  tenant));
     }
   }
 

@@ -47,6 +47,9 @@ public sealed interface CatalogChange {
 
   record SetQuarantine(Quarantine quarantine) implements CatalogChange {}
 
+  /** Extends the {@link UnsentLog} of a forced term. */
+  record AppendUnsent(long termNumber, Segment segment) implements CatalogChange {}
+
   record SetConditions(Conditions conditions) implements CatalogChange {}
 
   /** Only {@link TailChanges} adds this. */

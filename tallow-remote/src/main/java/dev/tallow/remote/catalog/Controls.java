@@ -10,6 +10,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdVersion see {@link #getLastHoldVersion}; null before the first request in format 4
  * @param primary see {@link #getPrimary}; null until its first transition
  * @param switchover the last request for one
+ * @param fencing see {@link #getFencing}; null before format 6
  */
 public record Controls(
     @Nullable Hold hold,
@@ -29,7 +31,8 @@ public record Controls(
     @Nullable Drill drill,
     @Nullable Long holdVersion,
     @Nullable PrimaryRecord primary,
-    @Nullable Switchover switchover) {
+    @Nullable Switchover switchover,
+    @Nullable Fencing fencing) {
   public static final Controls NONE = new Controls(null, null, List.of(), null);
 
   public Controls(
@@ -37,7 +40,7 @@ public record Controls(
       @Nullable Failover failover,
       List<Divergence> divergences,
       @Nullable Drill drill) {
-    this(hold, failover, divergences, drill, null, null, null);
+    this(hold, failover, divergences, drill, null, null, null, null);
   }
 
   /** Stops expiry, and the standby until a promotion. */
@@ -97,11 +100,31 @@ public record Controls(
   }
 
   public Controls withPrimary(PrimaryRecord newPrimary) {
-    return new Controls(hold, failover, divergences, drill, holdVersion, newPrimary, switchover);
+    return new Controls(
+        hold, failover, divergences, drill, holdVersion, newPrimary, switchover, fencing);
+  }
+
+  public Fencing getFencing() {
+    return fencing == null ? Fencing.NONE : fencing;
+  }
+
+  public Controls updateFencing(UnaryOperator<Fencing> change) {
+    Fencing changed = change.apply(getFencing());
+    return changed.equals(getFencing())
+        ? this
+        : new Controls(
+            hold, failover, divergences, drill, holdVersion, primary, switchover, changed);
+  }
+
+  /** Returns a number for a new fence. A site refuses one that precedes a fence that has ended. */
+  public long selectFenceNumber(long now) {
+    return divergences.stream()
+        .mapToLong(divergence -> divergence.branch().incarnation() + 1)
+        .reduce(Math.max(now, getFencing().lastFence() + 1), Math::max);
   }
 
   public Controls withSwitchover(Switchover request) {
-    return new Controls(hold, failover, divergences, drill, holdVersion, primary, request);
+    return new Controls(hold, failover, divergences, drill, holdVersion, primary, request, fencing);
   }
 
   /** A copy that the applier has completed for a promotion stays as it is. */
@@ -139,7 +162,15 @@ public record Controls(
    * Returns the time up to which this id's content at {@code cut} has every write of the tenant.
    */
   public long limitToHistory(long cut) {
-    return findClosedDivergence(cut).map(Divergence::from).orElse(cut);
+    return findClosedDivergence(cut)
+        .map(Divergence::from)
+        .or(
+            () ->
+                getFencing()
+                    .findOfflinePeriod(cut)
+                    .filter(Fencing.OfflinePeriod::isKept)
+                    .map(Fencing.OfflinePeriod::from))
+        .orElse(cut);
   }
 
   /** Throws {@link RefusedException} if the tenant is on hold. */
@@ -152,11 +183,13 @@ public record Controls(
   }
 
   public Controls withHold(@Nullable Hold newHold) {
-    return new Controls(newHold, failover, divergences, drill, holdVersion, primary, switchover);
+    return new Controls(
+        newHold, failover, divergences, drill, holdVersion, primary, switchover, fencing);
   }
 
   public Controls withFailover(Failover newFailover) {
-    return new Controls(hold, newFailover, divergences, drill, holdVersion, primary, switchover);
+    return new Controls(
+        hold, newFailover, divergences, drill, holdVersion, primary, switchover, fencing);
   }
 
   /** Adds {@code divergence}, or replaces the one of the same branch. */
@@ -165,7 +198,7 @@ public record Controls(
     updated.removeIf(range -> range.branch().equals(divergence.branch()));
     updated.add(divergence);
     return new Controls(
-        hold, failover, List.copyOf(updated), drill, holdVersion, primary, switchover);
+        hold, failover, List.copyOf(updated), drill, holdVersion, primary, switchover, fencing);
   }
 
   /** Whether a failback has ended the promotion whose fence has {@code epoch}. */
@@ -194,7 +227,8 @@ public record Controls(
   }
 
   public Controls withDrill(Drill newDrill) {
-    return new Controls(hold, failover, divergences, newDrill, holdVersion, primary, switchover);
+    return new Controls(
+        hold, failover, divergences, newDrill, holdVersion, primary, switchover, fencing);
   }
 
   /** Returns the commit time of the last hold or release request. Each request increases it. */
@@ -203,6 +237,7 @@ public record Controls(
   }
 
   public Controls withHoldVersion(long newVersion) {
-    return new Controls(hold, failover, divergences, drill, newVersion, primary, switchover);
+    return new Controls(
+        hold, failover, divergences, drill, newVersion, primary, switchover, fencing);
   }
 }

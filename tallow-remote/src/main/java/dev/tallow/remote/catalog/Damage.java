@@ -89,7 +89,8 @@ public final class Damage {
     for (Backup backup : update.getState().listQuarantinedBackups()) {
       update.put(backup.withState(Backup.State.COMPLETE, backup.completed()));
     }
-    update.setQuarantine(new Quarantine(remaining, update.failUnrestorableBackups()));
+    update.setQuarantine(
+        quarantine.withSegments(remaining).withBackupIds(update.failUnrestorableBackups()));
   }
 
   /** A gap that has expired leaves its {@code segment} in the quarantine, and needs no repair. */

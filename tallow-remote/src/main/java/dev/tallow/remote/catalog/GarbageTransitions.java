@@ -1,6 +1,7 @@
 package dev.tallow.remote.catalog;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** The changes of a catalog's condemned names, pins and quarantine. */
@@ -22,6 +23,9 @@ final class GarbageTransitions {
       condemned.keySet().removeAll(forget.names());
     } else if (change instanceof CatalogChange.SetPin set) {
       pins.compute(set.id(), (id, previous) -> set.pin());
+    } else if (change instanceof CatalogChange.AppendUnsent append) {
+      quarantine =
+          Objects.requireNonNull(quarantine).appendUnsent(append.termNumber(), append.segment());
     } else if (change instanceof CatalogChange.RaiseOrphanFloor raise) {
       orphanFloor = Math.max(orphanFloor, raise.time());
     } else if (change instanceof CatalogChange.SetQuarantine set) {

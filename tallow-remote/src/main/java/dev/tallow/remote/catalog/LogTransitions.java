@@ -1,6 +1,7 @@
 package dev.tallow.remote.catalog;
 
 import com.google.common.base.Preconditions;
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Segment;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -13,8 +14,11 @@ final class LogTransitions {
   private LogTransitions() {}
 
   static List<Segment> appendSegment(LogState state, Segment segment) {
+    // The promotion of a held copy continues a tenant whose namespace the source has dropped.
+    boolean isPromotion = segment.gap() != null && segment.gap().cause() == Gap.Cause.PROMOTION;
     Preconditions.checkState(
-        !state.dropped() && (state.logEnd() == 0 || segment.from() == state.logEnd()),
+        (!state.dropped() || isPromotion)
+            && (state.logEnd() == 0 || segment.from() == state.logEnd()),
         "segment from=%s does not follow logEnd=%s (dropped=%s)",
         segment.from(),
         state.logEnd(),

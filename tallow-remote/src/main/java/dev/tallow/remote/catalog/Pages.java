@@ -85,6 +85,7 @@ public final class Pages {
   public static Set<String> selectUnreferenced(CatalogState state, Set<String> names) {
     List<Segment> segments = new ArrayList<>(state.log());
     segments.addAll(state.getQuarantine().segments());
+    segments.addAll(state.getQuarantine().listUnsentSegments());
     Set<String> remaining = new TreeSet<>(names);
     CatalogUpdate.listPartNames(segments).forEach(remaining::remove);
     state.backupPages().forEach(page -> listNames(page.copies()).forEach(remaining::remove));

@@ -29,6 +29,8 @@ final class ReceivedLog {
               .map(segment -> segment.trimTo(boundary))
               .toList(),
           releasedTo);
+    } else {
+      UnsentLogs.appendSegments(update, site, segments);
     }
   }
 

@@ -186,8 +186,8 @@ public final class TenantRepository implements TenantCatalog {
   }
 
   /**
-   * As {@link #appendSegments(List, long)}, for what {@code site} has captured. Changes nothing
-   * unless that site's log is accepted.
+   * As {@link #appendSegments(List, long)}, for what {@code site} has captured. Unless that site's
+   * log is accepted, this extends at most its {@link UnsentLog}.
    */
   public long appendSegments(Site site, List<Segment> segments, long releasedTo)
       throws IOException {

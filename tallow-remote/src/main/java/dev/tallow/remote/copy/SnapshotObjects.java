@@ -73,6 +73,7 @@ final class SnapshotObjects {
     missingPaths.addAll(finishBatches());
     Set<String> requiredPaths = Set.copyOf(missingPaths);
     copyLog(state.getQuarantine().segments());
+    copyLog(state.getQuarantine().listUnsentSegments());
     finishBatches();
     missingPaths.retainAll(requiredPaths);
 

@@ -1,6 +1,7 @@
 package dev.tallow.remote.failover;
 
 import com.google.common.collect.Lists;
+import dev.tallow.common.model.Drain;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
@@ -14,6 +15,7 @@ import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Divergences;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.RetentionRecords;
+import dev.tallow.remote.primary.DeposedPrimaries;
 import dev.tallow.remote.primary.TermChanges;
 import dev.tallow.remote.standby.Predecessors;
 import java.io.IOException;
@@ -82,7 +84,9 @@ public record BranchHandover(Repository repository) {
               RetentionRecords.inheritKeys(branchState, update);
               long lastEpoch =
                   Math.max(update.getState().standby().epoch(), failover.getCopy().epoch());
+              Drain drain = update.getState().standby().drain();
               TermChanges.forceTerm(update, 0, termId, Site.REMOTE, Term.Cause.PROMOTION);
+              DeposedPrimaries.inheritBranch(update, failover.syncPoint(), drain);
               long end = Math.max(update.getState().logEnd(), target.incarnation());
               update.setControls(
                   update

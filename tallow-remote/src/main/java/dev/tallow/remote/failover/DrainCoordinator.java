@@ -4,6 +4,7 @@ import dev.tallow.common.link.DrainMessages;
 import dev.tallow.common.model.Drain;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.Site;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.remote.catalog.Catalog;
@@ -27,9 +28,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One server's side of the {@link Drain}s that its appliers have started. It passes them to agents,
- * records the results, and ends each wait by its own clock, whatever the source reports or
- * withholds. Thread-safe.
+ * One server's side of the {@link Drain}s that its appliers have started. It passes them to the
+ * agents of either site, records the results, and ends each wait by its own clock, whatever the
+ * source reports or withholds. Thread-safe.
  */
 public final class DrainCoordinator {
   /** Agents poll every second. */
@@ -55,36 +56,52 @@ public final class DrainCoordinator {
     this.lastPollTime = clock.millis();
   }
 
-  /** Returns the agent's tasks among {@code tenants}, and queues its reports. */
+  /** Returns the tasks of a source's agent among {@code tenants}, and queues its reports. */
   public DrainMessages.Tasks answerPoll(DrainMessages.Poll poll, List<TenantId> tenants)
       throws IOException {
     lastPollTime = clock.millis();
+    return exchangeTasks(
+        Site.SOURCE,
+        poll.drainedTimes(),
+        tenants.stream()
+            .filter(
+                tenant -> Ownership.selectOwner(poll.agents(), tenant.name()).equals(poll.agent()))
+            .toList());
+  }
+
+  /** Whether no agent of the source has polled recently. */
+  public boolean isSourceSilent() {
+    return clock.millis() - lastPollTime >= SILENCE_TIMEOUT.toMillis();
+  }
+
+  /** Returns the tasks of {@code tenants} at {@code site}, and queues its {@code drainedTimes}. */
+  public DrainMessages.Tasks exchangeTasks(
+      Site site, Map<TenantId, Long> drainedTimes, List<TenantId> tenants) throws IOException {
     Set<TenantId> fences = new TreeSet<>();
     Set<TenantId> releasedFences = new TreeSet<>();
     Map<TenantId, CatalogState> states = readDrainStates(tenants);
-    List<TenantId> withoutFailback =
-        TenantLoops.selectTenants(
-            states.keySet(),
-            tenant -> !hasFailbackBegun(Objects.requireNonNull(states.get(tenant))));
-    for (Map.Entry<TenantId, CatalogState> entry : states.entrySet()) {
-      TenantId tenant = entry.getKey();
-      StandbyState standby = entry.getValue().standby();
-      Drain drain = standby.drain();
-      if (drain == null
-          || !Ownership.selectOwner(poll.agents(), tenant.name()).equals(poll.agent())) {
-        continue;
-      }
-      TenantId fence = drain.getFence(tenant);
-      if (isCancelled(standby)) {
-        releasedFences.add(fence);
-      } else if (drain.drainedTime() == 0 && withoutFailback.contains(tenant)) {
-        fences.add(fence);
-        long drainedTime = poll.drainedTimes().getOrDefault(fence, 0L);
-        if (drainedTime > 0) {
-          reports.put(tenant, drain.withDrainedTime(drainedTime));
-        }
-      }
-    }
+    TenantLoops.runEach(
+        states.keySet(),
+        tenant -> {
+          CatalogState state = Objects.requireNonNull(states.get(tenant));
+          RequiredFence required = RequiredFence.find(state).orElse(null);
+          Drain drain = required == null ? state.standby().drain() : required.drain();
+          if (drain == null) {
+            return;
+          }
+          TenantId fence = drain.getFence(tenant);
+          if (required == null) {
+            releasedFences.add(fence);
+          } else if (required.site() == site
+              && drain.drainedTime() == 0
+              && !hasFailbackBegun(state)) {
+            fences.add(fence);
+            long drainedTime = drainedTimes.getOrDefault(fence, 0L);
+            if (drainedTime > 0) {
+              reports.put(tenant, drain.withDrainedTime(drainedTime));
+            }
+          }
+        });
     return new DrainMessages.Tasks(fences, releasedFences);
   }
 
@@ -111,6 +128,17 @@ public final class DrainCoordinator {
     if (!advanceState(state.standby(), state, report).equals(state.standby())) {
       standbyCatalog.updateStandby(standby -> advanceState(standby, state, report));
     }
+    if (report != null && state.controls().getFencing().deposed() != null) {
+      standbyCatalog.updateControls(
+          controls ->
+              controls.updateFencing(
+                  fencing ->
+                      fencing.updateDeposed(
+                          deposed ->
+                              deposed.drain().startTime() == report.startTime()
+                                  ? deposed.withLateDrain(report.drainedTime())
+                                  : deposed)));
+    }
   }
 
   private StandbyState advanceState(
@@ -126,7 +154,7 @@ public final class DrainCoordinator {
     // A clock that was set back must not extend the wait without bound.
     boolean isOver =
         Math.abs(now - drain.startTime()) >= Drain.TIMEOUT.toMillis()
-            || now - lastPollTime >= SILENCE_TIMEOUT.toMillis()
+            || (state.controls().getStandbySite() == Site.REMOTE && isSourceSilent())
             || (drain.drainedTime() != 0 && canCopyReach(state, drain.drainedTime()))
             || !StandbyControl.waitsForDrain(state);
     return standby.withDrain(isOver ? drain.withEnd(state.logEnd()) : drain);
@@ -140,11 +168,6 @@ public final class DrainCoordinator {
     return state.logEnd() >= time
         && (StandbyStatus.compute(state).syncPoint() >= time
             || Chains.findNewestWindow(state).filter(window -> window.to() >= time).isPresent());
-  }
-
-  private static boolean isCancelled(StandbyState standby) {
-    return standby.phase() == StandbyState.Phase.DROPPED
-        || (!standby.promotionRequested() && standby.phase() != StandbyState.Phase.PROMOTED);
   }
 
   /** A later barrier would also cover the failback's own changes. */
@@ -168,7 +191,8 @@ public final class DrainCoordinator {
   }
 
   private boolean hasStartedDrain(TenantId tenant) throws IOException {
-    Drain drain = standbyCatalogs.apply(tenant).getCommittedState().standby().drain();
-    return drain != null && drain.hasStarted();
+    CatalogState state = standbyCatalogs.apply(tenant).getCommittedState();
+    Drain drain = state.standby().drain();
+    return (drain != null && drain.hasStarted()) || RequiredFence.find(state).isPresent();
   }
 }

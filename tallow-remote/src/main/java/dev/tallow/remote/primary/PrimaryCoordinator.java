@@ -13,6 +13,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.CatalogUpdate;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.UnsentLogs;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -97,11 +98,21 @@ public record PrimaryCoordinator(
 
   /** Does nothing if the record is no longer {@code expected}. */
   void promoteSite(Site target, PrimaryRecord expected) throws IOException {
-    long minNumber = readSite(target, expected).getClaimedTermNumber() + 1;
+    SiteView view = readSite(target, expected);
+    long minNumber = view.getClaimedTermNumber() + 1;
     long termId = termIds.getAsLong();
     commitIfUnchanged(
         expected,
-        update -> TermChanges.forceTerm(update, minNumber, termId, target, Term.Cause.PROMOTION));
+        update -> {
+          DeposedPrimaries.recordOfflineTerm(update, view);
+          TermChanges.forceTerm(update, minNumber, termId, target, Term.Cause.PROMOTION);
+          if (expected.getPrimarySite() != target) {
+            UnsentLogs.openLog(update);
+          }
+          if (expected.isChangingSite() && !view.isContinuous()) {
+            DeposedPrimaries.forgetSyncPoint(update);
+          }
+        });
   }
 
   /** Whether no region of the site that is not primary has another role than in {@code record}. */
@@ -124,6 +135,7 @@ public record PrimaryCoordinator(
         expected,
         update -> {
           TermChanges.setRecord(update, rejoined);
+          DeposedPrimaries.recordRejoin(update);
           update.addEvent(
               Event.Type.PRIMARY_CHANGED,
               "the %s site rejoins as the standby; %s".formatted(site, savedData));
@@ -160,7 +172,12 @@ public record PrimaryCoordinator(
         && !secondary.isContinuous()) {
       long termId = termIds.getAsLong();
       String cause = "it was rolled back, or promoted offline";
-      return commitIfUnchanged(record, update -> TermChanges.fenceStandby(update, termId, cause));
+      return commitIfUnchanged(
+          record,
+          update -> {
+            DeposedPrimaries.recordOfflineTerm(update, secondary);
+            TermChanges.fenceStandby(update, termId, cause);
+          });
     }
     boolean isActivating = record.phase() == Phase.ACTIVATING;
     if (primary != null
@@ -187,7 +204,11 @@ public record PrimaryCoordinator(
       }
       if (isActivating) {
         return commitIfUnchanged(
-            record, update -> TermChanges.setRecord(update, record.completeActivation()));
+            record,
+            update -> {
+              TermChanges.setRecord(update, record.completeActivation());
+              Promotions.maybeRestartTimeout(update);
+            });
       }
     }
     if (secondary != null && !isSecondaryCurrent) {
@@ -204,7 +225,12 @@ public record PrimaryCoordinator(
       return applyRecord(site, view);
     }
     PrimaryRecord fenced = record.fenceSecondary();
-    commitIfUnchanged(record, update -> TermChanges.setRecord(update, fenced));
+    commitIfUnchanged(
+        record,
+        update -> {
+          DeposedPrimaries.recordOfflineTerm(update, view);
+          TermChanges.setRecord(update, fenced);
+        });
     return catalog.getState().controls().getPrimary().equals(fenced)
         ? applyRecord(site, new SiteView(fenced, view.state(), view.copy()))
         : Outcome.PROGRESSED;

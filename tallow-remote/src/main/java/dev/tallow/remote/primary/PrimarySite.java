@@ -4,6 +4,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.SiteRecord;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,11 @@ public interface PrimarySite {
       Set<String> versionOrderedTables) {}
 
   State readState(TenantId tenant) throws IOException;
+
+  /** Returns for how long this process's calls of {@link #readState} have all failed. */
+  default Duration getFailureDuration() {
+    return Duration.ZERO;
+  }
 
   /**
    * Returns whether the files of the site's standby are readable. Otherwise it has the damaged

@@ -7,6 +7,7 @@ import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Switchover;
+import dev.tallow.common.primary.Term;
 import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.CatalogUpdate;
@@ -14,10 +15,12 @@ import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
+import java.security.SecureRandom;
 
 /**
  * Promotes a site of a tenant that has a {@link PrimaryRecord}. That is a switchover, which is
- * forced if it cannot complete. The applier then brings the copy as far as the repository allows.
+ * forced if it cannot complete. It then continues like a first promotion: the applier starts a
+ * {@link Drain}, and brings the copy as far as the repository allows.
  */
 public final class Promotions {
   private Promotions() {}
@@ -45,14 +48,56 @@ public final class Promotions {
     Switchover pending =
         controls.findPendingSwitchover().filter(request -> request.target() == target).orElse(null);
     if (pending == null || !pending.isForced()) {
+      DeposedPrimaries.keepEarlierBound(update);
+      maybeCancelDrain(update, target);
       Switchover request = pending == null ? Switchover.create(target, 0) : pending;
       update.setControls(
-          controls.withSwitchover(
-              request.withForcedDeadline(update.getTime() + Drain.TIMEOUT.toMillis())));
-      setStandby(update, state.standby().withPromotionCancelled());
+          update
+              .getState()
+              .controls()
+              .withSwitchover(
+                  request.withForcedDeadline(update.getTime() + Drain.TIMEOUT.toMillis())));
+      setStandby(update, update.getState().standby().withPromotionCancelled());
     }
-    if (keepsCopy && isStandby(controls.getPrimary(), target)) {
-      setStandby(update, update.getState().standby().withLoadsSkipped().withPromotionRequested());
+    PrimaryRecord record = TermChanges.getRecord(update);
+    if (record.getPrimarySite() == target) {
+      // This also ends the fence of a promotion that the repository has lost.
+      update.setControls(
+          update
+              .getState()
+              .controls()
+              .updateFencing(fencing -> fencing.withLastFence(update.getTime())));
+    } else if (keepsCopy && record.secondaryRole() == SiteRole.STANDBY) {
+      setStandby(update, requestLastLog(update.getState().standby().withLoadsSkipped()));
+    }
+  }
+
+  /** A site that is being drained still has every write, so it needs no forced term. */
+  private static void maybeCancelDrain(CatalogUpdate update, Site target) {
+    PrimaryRecord record = TermChanges.getRecord(update);
+    if (record.getPrimarySite() == target
+        ? record.phase() == PrimaryRecord.Phase.DRAINING
+        : record.isTentative()) {
+      TermChanges.cancelSwitchover(
+          update, new SecureRandom().nextLong(), "an operator promoted the drained site");
+    }
+  }
+
+  private static StandbyState requestLastLog(StandbyState standby) {
+    return standby.promotionRequested()
+        ? standby
+        : standby.withDrain(Drain.REQUESTED).withPromotionRequested();
+  }
+
+  /** A promotion of the source that has waited for the remote site's activation begins now. */
+  static void maybeRestartTimeout(CatalogUpdate update) {
+    if (TermChanges.getRecord(update).getPrimarySite() == Site.REMOTE) {
+      TermChanges.updateSwitchover(
+          update,
+          request ->
+              request.isForced() && request.target() == Site.SOURCE && !request.hasDrainStarted()
+                  ? request.withForcedDeadline(update.getTime() + Drain.TIMEOUT.toMillis())
+                  : request);
     }
   }
 
@@ -66,10 +111,20 @@ public final class Promotions {
     if (record.getPrimarySite() == request.target()) {
       return record.phase() != PrimaryRecord.Phase.ACTIVATING
           || now <= request.deadline()
-          || record.getTerm().cause().isForced();
+          || record.getTerm().cause() != Term.Cause.SWITCHOVER;
+    }
+    if (state.standby().promotionRequested() || state.controls().hold() != null) {
+      return false;
+    }
+    if (record.phase() == PrimaryRecord.Phase.ACTIVATING
+        && record.secondaryRole() == SiteRole.STANDBY
+        && !request.hasDrainStarted()) {
+      // The primary may be taking writes, whose log is accepted only after the activation. The
+      // source could prolong its own for ever, so only the remote site's outlasts the deadline.
+      return now <= request.deadline()
+          || (record.isChangingSite() && record.getPrimarySite() == Site.REMOTE);
     }
     return now <= request.deadline()
-        && !state.standby().promotionRequested()
         && (request.hasDrainStarted()
             ? record.phase() == PrimaryRecord.Phase.DRAINING
             : TermChanges.findRefusal(tenant, state).isEmpty());
@@ -94,14 +149,34 @@ public final class Promotions {
                         .findPendingSwitchover()
                         .filter(current -> current.target() == target)
                         .isPresent()) {
-                  setStandby(update, update.getState().standby().withPromotionRequested());
+                  setStandby(update, requestLastLog(update.getState().standby()));
                 }
               });
     }
+    maybeEndDrainOfRemoteSite(coordinator, state);
     // The applier fails if the repository has lost a later term, which only the coordinator finds.
     return state.standby().error() == null
         ? PrimaryCoordinator.Outcome.ofWait("the standby is applying its last log")
         : coordinator.runOnce();
+  }
+
+  /** Only servers can drain the remote site, so no other route is left once their calls fail. */
+  private static void maybeEndDrainOfRemoteSite(PrimaryCoordinator coordinator, CatalogState state)
+      throws IOException {
+    Drain drain = state.standby().drain();
+    if (state.controls().getPrimary().getPrimarySite() == Site.REMOTE
+        && drain != null
+        && drain.hasStarted()
+        && !drain.hasEnded()
+        && !coordinator.sites().apply(Site.REMOTE).getFailureDuration().isZero()) {
+      coordinator
+          .catalog()
+          .updateStandby(
+              standby ->
+                  drain.equals(standby.drain())
+                      ? standby.withDrain(drain.withEnd(state.logEnd()))
+                      : standby);
+    }
   }
 
   private static void setStandby(CatalogUpdate update, StandbyState standby) {

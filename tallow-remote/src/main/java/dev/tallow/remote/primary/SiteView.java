@@ -59,6 +59,15 @@ record SiteView(PrimaryRecord record, PrimarySite.State state, @Nullable SiteRec
         .orElse(0L);
   }
 
+  /** Returns the term in which the source has made itself writable, without a server. */
+  Optional<Term> findOfflineTerm() {
+    return Optional.ofNullable(state.recordText())
+        .flatMap(SiteRecord::tryParse)
+        .filter(claimed -> copy == null && claimed.site() == Site.SOURCE)
+        .filter(claimed -> claimed.role() == SiteRole.PRIMARY)
+        .map(SiteRecord::term);
+  }
+
   long getTermNumber() {
     return copy == null ? 0 : copy.term().number();
   }

@@ -139,10 +139,16 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
     Controls controls = state.controls();
     Switchover request = controls.findPendingSwitchover().orElse(null);
     if (request == null) {
-      return coordinator.runOnce();
+      Outcome outcome = coordinator.runOnce();
+      if (outcome.kind() == Outcome.Kind.SETTLED && DeposedPrimaries.awaitsDrain(controls)) {
+        DeposedPrimaries.recordRole(coordinator, controls.getPrimary());
+      }
+      return outcome;
     }
     long now = coordinator.clock().millis();
-    if (request.isForced() && !Promotions.mayDrain(catalog.getTenant(), state, request, now)) {
+    if (request.isForced()
+        && !hasLostCopy(state)
+        && !Promotions.mayDrain(catalog.getTenant(), state, request, now)) {
       return Promotions.forceRequest(coordinator, state, request);
     }
     if (findEnd(state, now).isPresent()) {
@@ -161,10 +167,7 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
     }
     PrimaryRecord record = controls.getPrimary();
     boolean isPrimary = record.getPrimarySite() == request.target();
-    boolean isPrimaryLost =
-        !isPrimary
-            && outcome.isFault()
-            && coordinator.clock().millis() - state.logEnd() >= SILENCE_TIMEOUT_MILLIS;
+    boolean isPrimaryLost = !isPrimary && outcome.isFault() && isPrimarySilent(state);
     if (request.isForced() && (isPrimaryLost || outcome.kind() == Outcome.Kind.NEEDS_OPERATOR)) {
       return Promotions.forceRequest(coordinator, state, request);
     }
@@ -194,6 +197,16 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
     return outcome;
   }
 
+  /** A new primary's log waits for its activation, so until then only its replies count. */
+  private boolean isPrimarySilent(CatalogState state) {
+    PrimaryRecord record = state.controls().getPrimary();
+    long silenceMillis =
+        record.isChangingSite()
+            ? coordinator.sites().apply(record.getPrimarySite()).getFailureDuration().toMillis()
+            : coordinator.clock().millis() - state.logEnd();
+    return silenceMillis >= SILENCE_TIMEOUT_MILLIS;
+  }
+
   /** The error of a cancelled drain is final. */
   private void recordError(String error) throws IOException {
     coordinator
@@ -215,6 +228,9 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
       return Optional.empty();
     }
     Switchover ended = request.withEndTime(now);
+    if (hasLostCopy(state) && record.phase() == Phase.ACTIVE) {
+      return Optional.of(ended.withError("its namespace was dropped"));
+    }
     if (request.isForced()) {
       boolean hasNewTerm = request.hasDrainStarted() || request.copy() != null;
       return hasNewTerm
@@ -245,6 +261,11 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
     return now > request.deadline()
         ? Optional.of(ended.withError("it timed out; " + cause))
         : Optional.empty();
+  }
+
+  /** Only a promotion with --keep-copy takes the copy of a dropped namespace. */
+  private static boolean hasLostCopy(CatalogState state) {
+    return state.dropped() && (state.standby().isFinal() || !state.standby().skipsLoads());
   }
 
   /** Both sites have applied {@code record}. */

@@ -18,6 +18,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.CatalogUpdate;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Damage;
+import dev.tallow.remote.catalog.RunningFulls;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.standby.CopyEligibility;
 import dev.tallow.remote.standby.StandbyControl;
@@ -118,6 +119,7 @@ public final class TermChanges {
     long logEnd = update.getState().logEnd();
     if (record.isTentative()) {
       StandbyControl.revokeCopy(update);
+      failRunningFulls(update);
     }
     updateSwitchover(
         update,
@@ -138,7 +140,8 @@ public final class TermChanges {
     String reason =
         isPromotion ? "after a promotion" : "according to a record that the repository had lost";
     update.appendIdleRange();
-    long logEnd = update.getState().logEnd();
+    CatalogState previous = update.getState();
+    long logEnd = previous.logEnd();
     Gap gap =
         new Gap(
             isPromotion ? Gap.Cause.PROMOTION : Gap.Cause.REPOSITORY_LOSS,
@@ -156,7 +159,9 @@ public final class TermChanges {
     }
     PrimaryRecord record = getRecord(update);
     long number = Math.max(minNumber, record.getTerm().number() + 1);
-    setRecord(update, record.forceTerm(new Term(number, termId, site, logEnd + 1, cause)), reason);
+    Term term = new Term(number, termId, site, logEnd + 1, cause);
+    setRecord(update, record.forceTerm(term), reason);
+    DeposedPrimaries.recordForcedTerm(update, previous, term);
   }
 
   /**
@@ -185,6 +190,13 @@ public final class TermChanges {
   private static void failRunningFulls(CatalogUpdate update) {
     for (Backup full : update.getState().listRunningFulls()) {
       update.abort(full, Backup.State.FAILED, "a new term began, so it starts again");
+      Backup.Full request = full.full();
+      // No schedule would repeat it.
+      if (request != null
+          && request.reason() == Backup.Reason.OPERATOR
+          && update.getState().findRunningFull().isEmpty()) {
+        RunningFulls.addFull(update, request.reason(), request.resend());
+      }
     }
   }
 

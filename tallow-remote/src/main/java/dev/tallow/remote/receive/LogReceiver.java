@@ -15,9 +15,12 @@ import dev.tallow.common.primary.Site;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Task;
+import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.TenantRepository;
+import dev.tallow.remote.catalog.UnsentLog;
+import dev.tallow.remote.catalog.UnsentLogs;
 import dev.tallow.remote.primary.Switchovers;
 import java.io.IOException;
 import java.time.Duration;
@@ -128,7 +131,8 @@ public final class LogReceiver {
     }
     TenantRepository tenant = catalog.open(shipment.tenant());
     if (!tenant.getCachedPrimary().acceptsLog(site)
-        && !tenant.refreshLog().controls().getPrimary().acceptsLog(site)) {
+        && !tenant.refreshLog().controls().getPrimary().acceptsLog(site)
+        && UnsentLogs.findOpen(tenant.getCommittedState(), site).isEmpty()) {
       return skipShipment(tenant, shipment);
     }
     storeParts(tenant, shipment, payload);
@@ -138,7 +142,7 @@ public final class LogReceiver {
       return new Shipment.Receipt(0, false);
     }
     requirePlausibleTime(shipment.tenant(), shipment.releasedTo());
-    long knownLogEnd = tenant.getState().logEnd();
+    long knownLogEnd = computeStoredEnd(tenant.getState());
     List<Segment> segments = new ArrayList<>();
     boolean partsMissing = false;
     for (Segment segment : shipment.segments()) {
@@ -157,6 +161,11 @@ public final class LogReceiver {
       }
     }
     long logEnd = tenant.appendSegments(site, segments, shipment.releasedTo());
+    CatalogState committed = tenant.getCommittedState();
+    if (!committed.controls().getPrimary().acceptsLog(site)) {
+      // The primary's log must not confirm a range that only a deposed site has.
+      return new Shipment.Receipt(computeStoredEnd(committed), partsMissing);
+    }
     boolean dropped = tenant.getState().dropped();
     if (dropped) {
       // An older copy of the spool ends the tenant a second time: with a gap and a later drop.
@@ -177,6 +186,10 @@ public final class LogReceiver {
     return new Shipment.Receipt(logEnd, partsMissing, dropped);
   }
 
+  private long computeStoredEnd(CatalogState state) {
+    return UnsentLogs.findOpen(state, site).map(UnsentLog::computeEnd).orElse(state.logEnd());
+  }
+
   /**
    * Confirms the range that the primary's log covers, and stores nothing. The site keeps the rest,
    * which may belong to a term that is about to begin.
@@ -187,7 +200,7 @@ public final class LogReceiver {
       Switchovers.recordTargetLog(tenant, site, segment);
     }
     return new Shipment.Receipt(
-        shipment.segments().isEmpty() ? 0 : tenant.getRecent().logEnd(), false);
+        shipment.segments().isEmpty() ? 0 : computeStoredEnd(tenant.getRecent()), false);
   }
 
   /**

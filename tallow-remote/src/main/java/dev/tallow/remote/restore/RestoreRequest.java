@@ -3,6 +3,7 @@ package dev.tallow.remote.restore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.remote.catalog.UnsentLog;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +46,8 @@ public record RestoreRequest(
   }
 
   public RestoreRequest {
+    // The standby's snapshots belong to the primary's history.
+    fromRepository |= backupId != null && UnsentLog.isBackupId(backupId);
     if (backupId != null && time != null) {
       throw new IllegalArgumentException(
           "a restore takes a backup id or a time, not both; backupId is %s and time is %d"

@@ -6,6 +6,7 @@ import dev.tallow.common.model.TableSchema;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.UnknownJobException;
 import dev.tallow.common.store.UnknownOutcomeException;
+import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.Lineage;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogState;
@@ -14,6 +15,8 @@ import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.RestorePlan;
 import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.UnsentLog;
+import dev.tallow.remote.catalog.UnsentLogs;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.image.TenantImages;
 import java.io.IOException;
@@ -89,7 +92,9 @@ public final class Restores {
               catalog.getTenant(),
               request.allowSuspect() ? Suspects.includeSuspectCuts(state) : state,
               request);
-      requireTenantHistory(request, state, plan);
+      if (UnsentLogs.findByBackupId(plan.tenant(), state, request.backupId()).isEmpty()) {
+        requireTenantHistory(request, state, plan);
+      }
       try (TenantImage image = TenantImages.open(context.storage(), catalog, plan)) {
         context.getTarget(request).requireProtection(image.getSettings());
         spec = createSpec(id, started, request, state, plan, selectTables(image, request, plan));
@@ -311,6 +316,9 @@ public final class Restores {
   /** Writes that never reached the promoted copy are restored only under the full tenant id. */
   private static void requireTenantHistory(
       RestoreRequest request, CatalogState state, RestorePlan plan) {
+    if (!request.tenant().contains("@")) {
+      Branches.requireNoOfflineWrites(plan.tenant(), state, plan.cut());
+    }
     for (Controls.Divergence divergence : state.controls().divergences()) {
       if (!request.tenant().contains("@") && divergence.contains(plan.cut())) {
         throw new RefusedException(
@@ -326,10 +334,15 @@ public final class Restores {
 
   private static RestorePlan planRestore(
       TenantId tenant, CatalogState state, RestoreRequest request) {
+    String table = findTable(request, tenant);
+    UnsentLog unsent = UnsentLogs.findByBackupId(tenant, state, request.backupId()).orElse(null);
+    if (unsent != null) {
+      return UnsentLogs.planRestore(
+          tenant, state, unsent, name -> table == null || table.equals(name));
+    }
     if (request.backupId() != null) {
       return Chains.planBackup(tenant, state, request.backupId());
     }
-    String table = findTable(request, tenant);
     if (request.time() != null) {
       return Chains.planRestore(
           tenant, state, request.time(), name -> table == null || table.equals(name));
@@ -389,6 +402,20 @@ public final class Restores {
     if (controls.divergences().stream().anyMatch(divergence -> divergence.contains(plan.cut()))) {
       warnings.add(
           "the standby was promoted before this cut; the tables hold the source's writes, not those of the promoted copy");
+    }
+    UnsentLog unsent =
+        UnsentLogs.findByBackupId(plan.tenant(), state, request.backupId()).orElse(null);
+    if (unsent != null) {
+      warnings.add(
+          "the tables hold the deposed site's writes up to %s, not those of the primary%s"
+              .formatted(
+                  Instant.ofEpochMilli(plan.cut()),
+                  plan.cut() < unsent.computeEnd()
+                      ? "; that site's later log is not restorable"
+                      : ""));
+    } else if (controls.getFencing().findOfflinePeriod(plan.cut()).isPresent()) {
+      warnings.add(
+          "the source was promoted offline before this cut; the tables hold the remote site's writes, not the source's");
     }
     if (controls.failover() != null
         && plan.anchor().findStored().filter(Restores::isInexactFull).isPresent()) {

@@ -4,6 +4,7 @@ import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.Site;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.FullCompletion;
@@ -29,9 +30,9 @@ public final class LostTenants {
         .commit(
             update -> {
               Controls controls = update.getState().controls();
-              if (controls.failover() != null || controls.findOpenDivergence().isPresent()) {
+              if (controls.failover() != null || controls.getWritableSite() == Site.REMOTE) {
                 throw new RefusedException(
-                    "tenant %s is promoted; run 'tallow standby failback %1$s' first"
+                    "tenant %s is promoted or has switched over; run 'tallow standby failback %1$s' first"
                         .formatted(tenant.name()));
               }
               if (dryRun || update.getState().dropped() || isRemoved(update.getState())) {

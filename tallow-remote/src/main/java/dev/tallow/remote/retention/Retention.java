@@ -18,6 +18,7 @@ import dev.tallow.remote.catalog.Quarantine;
 import dev.tallow.remote.catalog.SharedObjects;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Suspects;
+import dev.tallow.remote.catalog.UnsentLogs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -270,6 +271,7 @@ final class Retention {
         quarantinedFulls.stream()
             .mapToLong(full -> full.findStored().orElseThrow().logFrom())
             .reduce(Math.min(chainFloor, standby.getRetainedFrom()), Math::min);
+    UnsentLogs.expireBefore(update, floor);
     Quarantine quarantine = update.getState().getQuarantine();
     Map<Boolean, List<Segment>> byExpiry =
         quarantine.segments().stream()

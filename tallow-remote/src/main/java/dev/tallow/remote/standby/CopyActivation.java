@@ -9,6 +9,7 @@ import dev.tallow.common.primary.Switchover;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Fencing;
 import dev.tallow.remote.catalog.StandbyState;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -29,7 +30,7 @@ public final class CopyActivation {
       throws IOException, InterruptedException {
     TenantId tenant = context.catalog().getTenant();
     Stopwatch stopwatch = Stopwatch.createStarted();
-    NamespaceSettings settings = findSettings(context, record.getLogBoundary() - 1);
+    NamespaceSettings settings = findSettings(context, selectSettingsCut(context, record));
     Duration settingsTime = stopwatch.elapsed();
     long fencedEpoch = cluster.inspect(tenant.name()).map(StandbyCluster.Holder::epoch).orElse(0L);
     CatalogState claimed =
@@ -66,6 +67,19 @@ public final class CopyActivation {
               stopwatch.elapsed().toMillis());
     }
     return claimed.standby().epoch();
+  }
+
+  /** After a forced promotion, the log may have changes that the copy lacks, such as a drop. */
+  private static long selectSettingsCut(StandbyContext context, PrimaryRecord record)
+      throws IOException {
+    Fencing.DeposedPrimary deposed =
+        context.catalog().getCommittedState().controls().getFencing().deposed();
+    long logEnd = record.getLogBoundary() - 1;
+    return deposed != null
+            && deposed.termNumber() == record.getTerm().number()
+            && deposed.syncPoint() > 0
+        ? Math.min(deposed.syncPoint(), logEnd)
+        : logEnd;
   }
 
   /** Returns the namespace's settings at {@code cut}, or null if the repository lacks them. */

@@ -215,10 +215,12 @@ public final class StandbyControl {
    */
   static void startDrain(TenantCatalog catalog, CatalogState state, long epoch, long time)
       throws IOException {
-    long startTime =
-        state.controls().divergences().stream()
-            .mapToLong(divergence -> divergence.branch().incarnation() + 1)
-            .reduce(time, Math::max);
+    long startTime = state.controls().selectFenceNumber(time);
+    if (state.controls().primary() != null) {
+      // No branch will end this fence, so its number must outlast the standby's state.
+      catalog.updateControls(
+          controls -> controls.updateFencing(fencing -> fencing.withLastFence(startTime)));
+    }
     Drain drain = new Drain(startTime, 0, 0);
     catalog.updateStandby(
         standby ->

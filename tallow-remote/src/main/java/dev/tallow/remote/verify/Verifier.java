@@ -98,6 +98,7 @@ public final class Verifier {
         }
       }
       pass.checkSegments(pinned.log());
+      pass.checkSegments(pinned.getQuarantine().listUnsentSegments());
       for (BackupPage page : pinned.backupPages()) {
         pass.checkPage(page.copies());
       }

@@ -17,105 +17,22 @@ import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
-import dev.tallow.common.primary.Switchover;
 import dev.tallow.common.primary.Term;
-import dev.tallow.remote.primary.PrimaryCoordinator;
-import dev.tallow.remote.primary.PrimarySite;
 import dev.tallow.remote.primary.Promotions;
 import dev.tallow.remote.primary.Rejoins;
 import dev.tallow.remote.primary.Switchovers;
 import dev.tallow.remote.primary.TermChanges;
-import dev.tallow.remote.receive.FrameReceiver;
-import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
-import java.nio.file.Path;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.Set;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which site's log extends a tenant's, and what a switchover waits for. */
-class SiteLogTest {
-  private static final Duration TIMEOUT = Duration.ofMinutes(5);
-
-  private final Map<Site, LogReceiver> receivers = new EnumMap<>(Site.class);
-  private final Map<Site, FakeSite> sites =
-      Map.of(Site.SOURCE, new FakeSite(), Site.REMOTE, new FakeSite());
-  private final MasterKeys keys = MasterKeys.generate();
-  private RepositoryFixture fixture;
-
-  /** Takes every record at once, and has passed a barrier at the test's time. */
-  private final class FakeSite implements PrimarySite {
-    String text;
-    long barrierTime;
-    boolean isDown;
-    boolean isDamaged;
-    Runnable onRecord = () -> {};
-
-    @Override
-    public State readState(TenantId tenant) throws IOException {
-      if (isDown) {
-        throw new IOException("it is down");
-      }
-      return new State(text, 1, true, 0, Long.MAX_VALUE, Set.of());
-    }
-
-    @Override
-    public boolean verifyStandby(TenantId tenant) {
-      return !isDamaged;
-    }
-
-    @Override
-    public long prepareActivation(TenantId tenant, PrimaryRecord record) throws IOException {
-      return fixture.catalog.refresh().standby().epoch();
-    }
-
-    @Override
-    public void applyRecord(TenantId tenant, State expected, String newText) {
-      text = newText;
-      onRecord.run();
-      barrierTime = fixture.time.get() + 1;
-    }
-
-    @Override
-    public OptionalLong pollBarrier(TenantId tenant, String recordText) {
-      return OptionalLong.of(barrierTime);
-    }
-
-    SiteRole getRole() {
-      return SiteRecord.tryParse(text).orElseThrow().role();
-    }
-  }
-
-  @BeforeEach
-  void createStandby(@TempDir Path directory) throws IOException {
-    fixture = new RepositoryFixture(directory);
-    long cut = fixture.completeFull().requireCut();
-    fixture.catalog.updateStandby(
-        standby ->
-            standby
-                .withPhase(StandbyState.Phase.BASELINING)
-                .withPhase(StandbyState.Phase.FOLLOWING)
-                .withProgress(cut, cut, StandbyState.Replica.NONE));
-    FrameReceiver frames =
-        new FrameReceiver(
-            fixture.repository, "server", namespace -> true, fixture.clock, Runnable::run);
-    for (Site site : Site.values()) {
-      receivers.put(
-          site, new LogReceiver(site, fixture.repository, frames, fixture.clock, Runnable::run));
-    }
-  }
-
+class SiteLogTest extends SiteLogTestBase {
   @Test
   void drainStartsOnlyAfterBothCapturesHaveReported() throws IOException {
     requestSwitchover();
@@ -343,30 +260,6 @@ class SiteLogTest {
   }
 
   @Test
-  @ExpectedToFail(value = "it is confirmed and dropped", withExceptions = AssertionError.class)
-  void unsentLogOfADeposedPrimaryReachesTheRepository() throws IOException {
-    long logEnd = completeSwitchover();
-    TimedOperation unsent = new TimedOperation(logEnd + 10, new Operation.DropTable("t"));
-    fixture.catalog.commit(
-        update -> TermChanges.forceTerm(update, 0, 2, Site.SOURCE, Term.Cause.PROMOTION));
-    runSteps();
-    reportIdle(Site.SOURCE);
-
-    shipSegment(Site.REMOTE, new Segment(logEnd, logEnd + 10, List.of(), List.of(unsent), null));
-
-    List<TimedOperation> stored = new ArrayList<>();
-    for (TenantId tenant : fixture.repository.refreshTenants()) {
-      fixture
-          .repository
-          .open(tenant)
-          .refresh()
-          .log()
-          .forEach(segment -> stored.addAll(segment.operations()));
-    }
-    assertThat(stored).contains(unsent);
-  }
-
-  @Test
   void acceptedOfflineTermIsFollowedByAGreaterOne() throws IOException {
     Term offline = new Term(7, 1, Site.SOURCE, fixture.time.get(), Term.Cause.PROMOTION);
     sites.get(Site.SOURCE).text =
@@ -381,64 +274,5 @@ class SiteLogTest {
 
     assertThat(readRecord().getTerm().number()).isEqualTo(8);
     assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.PRIMARY);
-  }
-
-  /** Returns the end of the log. */
-  private long completeSwitchover() throws IOException {
-    completeDrain();
-    reportIdle(Site.REMOTE);
-    assertThat(readRecord().acceptsLog(Site.REMOTE)).isTrue();
-    return fixture.catalog.refresh().logEnd();
-  }
-
-  private void completeDrain() throws IOException {
-    startDrain();
-    reportIdle(Site.REMOTE);
-    reportIdle(Site.SOURCE);
-  }
-
-  private void startDrain() throws IOException {
-    requestSwitchover();
-    reportIdle(Site.REMOTE);
-    reportIdle(Site.SOURCE);
-  }
-
-  private void requestSwitchover() throws IOException {
-    fixture.catalog.commit(
-        update -> Switchovers.requestSwitchover(update, TENANT, Site.REMOTE, TIMEOUT));
-    runSteps();
-  }
-
-  private void reportIdle(Site site) throws IOException {
-    receivers
-        .get(site)
-        .receiveIdleRanges(Map.of(TENANT, Segment.ofIdle(0, fixture.time.addAndGet(1_000))))
-        .join();
-    runSteps();
-  }
-
-  private Shipment.Receipt shipSegment(Site site, Segment segment) throws IOException {
-    return receivers
-        .get(site)
-        .receiveShipment(
-            new Shipment(TENANT, segment.from(), List.of(), List.of(segment)), new byte[0]);
-  }
-
-  private void runSteps() throws IOException {
-    Switchovers switchovers =
-        new Switchovers(
-            new PrimaryCoordinator(fixture.catalog, sites::get, () -> keys, () -> 1, fixture.clock),
-            site -> {});
-    while (switchovers.runOnce().kind() == PrimaryCoordinator.Outcome.Kind.PROGRESSED) {
-      fixture.time.incrementAndGet();
-    }
-  }
-
-  private PrimaryRecord readRecord() throws IOException {
-    return fixture.catalog.refresh().controls().getPrimary();
-  }
-
-  private Switchover readRequest() throws IOException {
-    return fixture.catalog.refresh().controls().switchover();
   }
 }

@@ -2,6 +2,8 @@ package dev.tallow.server.api;
 
 import static dev.tallow.server.api.TenantParameter.requireTenant;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tallow.common.model.Drain;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.RefusedException;
@@ -9,17 +11,20 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.Switchover;
-import dev.tallow.common.primary.Term;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.adapt.NamespaceAdapter;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.catalog.UnsentLog;
+import dev.tallow.remote.catalog.UnsentLogs;
 import dev.tallow.remote.catalog.Window;
+import dev.tallow.remote.primary.DeposedPrimaries;
 import dev.tallow.remote.primary.Promotions;
 import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.remote.standby.StandbyControl;
@@ -29,6 +34,7 @@ import dev.tallow.rpc.api.Promotion;
 import dev.tallow.rpc.api.Route;
 import dev.tallow.server.recovery.PauseDetector;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +48,11 @@ record StandbyRoutes(
     OverflowPromotions promotions,
     Predecessors predecessors,
     PauseDetector pauses) {
+  /** Above the time that a check waits for a silent site. */
+  private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(6);
+
+  private static final Duration CHECK_POLL_INTERVAL = Duration.ofMillis(50);
+
   List<Route> listRoutes() {
     return List.of(
         Route.ofPost(
@@ -73,7 +84,7 @@ record StandbyRoutes(
     CatalogState state = catalog.open(tenant).getState();
     if (!state.standby().isFinal()) {
       warnings.add(
-          "the repository is full; until it has space, the promoted copy of tenant %s gets no backup, its source is not fenced, and the status does not show the promotion"
+          "the repository is full; until it has space, the promoted copy of tenant %s gets no backup, and the status does not show the promotion"
               .formatted(tenant.name()));
     }
     return promotion.withWarnings(warnings);
@@ -90,6 +101,7 @@ record StandbyRoutes(
             pauses.requireRecent(request.getReceivedNanos());
             Promotions.requestPromotion(update, tenant, target, keepsCopy);
           });
+      waitForCheck(tenantCatalog, target);
     }
     CatalogState state = tenantCatalog.refresh();
     Promotions.checkRequest(tenant, state, target, keepsCopy);
@@ -105,21 +117,53 @@ record StandbyRoutes(
           Math.max(syncPoint, windowEnd),
           null,
           clock.millis(),
-          state.standby().error());
+          record.isChangingSite()
+              ? "the %s site is being activated, and is drained afterwards; --keep-copy does not wait for that"
+                  .formatted(target.getOther())
+              : state.standby().error());
     }
-    boolean isDrained = record.listUninterruptedTerms().get(0).cause() == Term.Cause.SWITCHOVER;
-    long syncPoint =
-        isDrained
-            ? record.getLogBoundary()
-            : last == null || last.copy() == null ? 0 : last.copy().syncPoint();
-    return Promotion.of(
-        tenant.name(),
-        state.controls().findPendingSwitchover().isEmpty(),
-        syncPoint,
-        syncPoint,
-        isDrained ? Drain.REQUESTED.withDrainedTime(syncPoint) : null,
-        clock.millis(),
-        last == null ? null : last.error());
+    DeposedPrimaries.LossBound bound = DeposedPrimaries.computeLossBound(state.controls());
+    Promotion promotion =
+        Promotion.of(
+            tenant.name(),
+            state.controls().findPendingSwitchover().isEmpty()
+                && record.phase() == PrimaryRecord.Phase.ACTIVE,
+            bound.syncPoint(),
+            bound.syncPoint(),
+            bound.drain(),
+            clock.millis(),
+            last == null ? null : last.error());
+    if (!promotion.promoted()) {
+      return promotion;
+    }
+    List<String> warnings = new ArrayList<>();
+    if (target == Site.REMOTE) {
+      warnings.addAll(new NamespaceAdapter(site.getConnection()).readWarnings(tenant.name()));
+    }
+    UnsentLogs.findNewest(state)
+        .filter(UnsentLog::hasChanges)
+        .ifPresent(log -> warnings.add(UnsentLogs.describeRestore(tenant, log)));
+    if (bound.syncPoint() == 0 && record.listUninterruptedTerms().get(0).cause().isForced()) {
+      warnings.add(
+          "the sync point of tenant %s is unknown, because a store was rolled back or the source was promoted offline; compare both sites' data before a rejoin"
+              .formatted(tenant.name()));
+    }
+    return promotion.withWarnings(warnings);
+  }
+
+  /**
+   * A request for the present primary only has the sites checked. A client that polls by repeating
+   * the request would otherwise always find that check pending.
+   */
+  private static void waitForCheck(TenantCatalog tenantCatalog, Site target) throws IOException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    for (Controls controls = tenantCatalog.getCommittedState().controls();
+        controls.getPrimary().getPrimarySite() == target
+            && controls.findPendingSwitchover().isPresent()
+            && stopwatch.elapsed().compareTo(CHECK_TIMEOUT) < 0;
+        controls = tenantCatalog.refreshLog().controls()) {
+      Uninterruptibles.sleepUninterruptibly(CHECK_POLL_INTERVAL);
+    }
   }
 
   private Promotion requestPromotion(TenantId tenant, ApiRequest request) throws IOException {

@@ -10,6 +10,7 @@ import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.branch.BranchLog;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.failover.DrainCoordinator;
 import dev.tallow.remote.receive.FrameReceiver;
 import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.server.ServerContext;
@@ -38,6 +39,7 @@ public final class RemoteCaptureService implements Closeable {
   private final RemoteSelection selection = new RemoteSelection();
   private final LocalLink fulls = new LocalLink();
   private final LogTransport log;
+  private final DrainCoordinator drains;
   private volatile @Nullable Settings settings;
   private volatile @Nullable EmbeddedAgent agent;
   private List<String> expectedNamespaces = List.of();
@@ -45,8 +47,13 @@ public final class RemoteCaptureService implements Closeable {
   private boolean isClosed;
 
   private RemoteCaptureService(
-      ServerContext context, Repository repository, FrameReceiver frames, HBaseStandby standby) {
+      ServerContext context,
+      Repository repository,
+      FrameReceiver frames,
+      HBaseStandby standby,
+      DrainCoordinator drains) {
     this.context = context;
+    this.drains = drains;
     this.copies = new HBasePromotedCopies(context.site(), standby);
     this.records = standby.getRecords();
     LogReceiver receiver =
@@ -63,8 +70,13 @@ public final class RemoteCaptureService implements Closeable {
   }
 
   public static RemoteCaptureService start(
-      ServerContext context, Repository repository, FrameReceiver frames, HBaseStandby standby) {
-    RemoteCaptureService service = new RemoteCaptureService(context, repository, frames, standby);
+      ServerContext context,
+      Repository repository,
+      FrameReceiver frames,
+      HBaseStandby standby,
+      DrainCoordinator drains) {
+    RemoteCaptureService service =
+        new RemoteCaptureService(context, repository, frames, standby, drains);
     FullReceiver.start(context, Site.REMOTE, service.fulls, service.requests);
     context.tasks().repeat("remote-capture", () -> INTERVAL, service::updateSelection);
     context
@@ -103,7 +115,8 @@ public final class RemoteCaptureService implements Closeable {
                   context.ownership(),
                   log,
                   fulls,
-                  requests));
+                  requests,
+                  times -> drains.exchangeTasks(Site.REMOTE, times, context.listOwnedTenants())));
     }
   }
 

@@ -19,6 +19,7 @@ import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.failover.BranchHandover;
+import dev.tallow.remote.primary.DeposedPrimaries;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.PrimaryCoordinator.Outcome;
 import dev.tallow.remote.primary.PrimarySite;
@@ -128,7 +129,7 @@ public final class PrimaryService {
     TenantCatalog catalog = context.catalog().open(tenant);
     CatalogState state = catalog.getCommittedState();
     PrimaryRecord record = state.controls().primary();
-    if (state.dropped()) {
+    if (state.dropped() && state.controls().findPendingSwitchover().isEmpty()) {
       context.stalls().clear(JOB, tenant.name());
       return;
     }
@@ -169,7 +170,9 @@ public final class PrimaryService {
     switch (outcome.kind()) {
       case SETTLED -> {
         new BranchHandover(repository).endBranches(tenant);
-        settledRecords.put(tenant, record);
+        if (!DeposedPrimaries.awaitsDrain(state.controls())) {
+          settledRecords.put(tenant, record);
+        }
       }
       case PROGRESSED -> job.join().wake(tenant);
       case WAITING -> job.join().wakeAfter(tenant, POLL_DELAY);

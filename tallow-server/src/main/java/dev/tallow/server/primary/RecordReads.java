@@ -1,5 +1,6 @@
 package dev.tallow.server.primary;
 
+import com.google.common.base.Stopwatch;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Failures;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs all tenants' reads of one site. HBase's client waits half a minute for a lost site, and a
@@ -25,6 +27,9 @@ final class RecordReads {
   /** Whether a read has timed out, and none has succeeded since, even late. */
   private volatile boolean isSilent;
 
+  /** Runs from the start of the first read that has failed since one succeeded. */
+  private volatile @Nullable Stopwatch failures;
+
   /** {@code executor} must serve only this site, because a lost one occupies all threads. */
   RecordReads(ExecutorService executor) {
     this.executor = executor;
@@ -32,11 +37,29 @@ final class RecordReads {
 
   /** Once a read has timed out, the next ones wait only briefly, until the site answers one. */
   <T> T runRead(Callable<T> read) throws IOException {
+    Stopwatch stopwatch = Stopwatch.createStarted();
+    try {
+      return waitForRead(read);
+    } catch (IOException e) {
+      if (failures == null) {
+        failures = stopwatch;
+      }
+      throw e;
+    }
+  }
+
+  Duration getFailureDuration() {
+    Stopwatch stopwatch = failures;
+    return stopwatch == null ? Duration.ZERO : stopwatch.elapsed();
+  }
+
+  private <T> T waitForRead(Callable<T> read) throws IOException {
     Future<T> result =
         executor.submit(
             () -> {
               T value = read.call();
               isSilent = false;
+              failures = null;
               return value;
             });
     boolean wasSilent = isSilent;

@@ -17,6 +17,7 @@ import dev.tallow.server.standby.SiteClusters;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.UUID;
@@ -51,6 +52,11 @@ final class ServedSite implements PrimarySite {
     State state = reads.runRead(() -> clusters.getStandby(site).getRecords().readState(tenant));
     masterStartTime = state.masterStartTime();
     return state;
+  }
+
+  @Override
+  public Duration getFailureDuration() {
+    return reads.getFailureDuration();
   }
 
   @Override

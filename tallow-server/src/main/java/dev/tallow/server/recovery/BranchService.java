@@ -3,6 +3,7 @@ package dev.tallow.server.recovery;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.Failover.Phase;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.Site;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
@@ -15,6 +16,7 @@ import dev.tallow.remote.failover.CopyMarker;
 import dev.tallow.remote.failover.CopyReconciler;
 import dev.tallow.remote.failover.FailoverDeadlines;
 import dev.tallow.remote.failover.PromotedCopies;
+import dev.tallow.remote.failover.RequiredFence;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.full.FailoverMethods;
 import dev.tallow.server.ServerContext;
@@ -45,7 +47,7 @@ public final class BranchService {
     this.deadlines = new FailoverDeadlines(context.clock());
   }
 
-  public static void start(
+  public static BranchService start(
       ServerContext context, Repository repository, HBaseStandby standby, LinkHandlers handlers) {
     BranchService service = new BranchService(context, repository, standby);
     handlers.register(FailoverMethods.POLL, (poll, payload) -> service.listTasks(poll));
@@ -58,6 +60,7 @@ public final class BranchService {
         });
     context.stalls().addSource(() -> service.deadlines.listStalls(context.ownership()::owns));
     context.repeatForOwnedTenants("branch", () -> INTERVAL, THREAD_COUNT, service::advancePhase);
+    return service;
   }
 
   /** The source has removed its fence. */
@@ -82,8 +85,11 @@ public final class BranchService {
   }
 
   /** Leaves out the branches whose fence is already as it should be and that have no step. */
-  private FailoverMethods.Tasks listTasks(FailoverMethods.Poll poll) throws IOException {
-    Map<TenantId, Failover> tasks = new TreeMap<>();
+  FailoverMethods.Tasks listTasks(FailoverMethods.Poll poll) throws IOException {
+    Map<TenantId, Failover> tasks =
+        new TreeMap<>(
+            RequiredFence.listRemovals(
+                context.catalog(), context.listOwnedTenants(), Site.SOURCE, poll.fences()));
     for (Map.Entry<TenantId, Controls> entry :
         TenantLoops.readEach(context.listOwnedTenants(), context.catalog()::findControls)
             .entrySet()) {
@@ -100,7 +106,7 @@ public final class BranchService {
     }
     for (TenantId fence : poll.fences()) {
       if (context.catalog().isErased(fence)) {
-        tasks.put(fence, new Failover(fence, 0, Phase.COMPLETE, 0, null, 0, null, null));
+        tasks.put(fence, RequiredFence.createRemoval(fence));
       }
     }
     return new FailoverMethods.Tasks(tasks);

@@ -1,12 +1,14 @@
 package dev.tallow.server.recovery;
 
 import dev.tallow.common.link.SealRequests;
-import dev.tallow.remote.branch.OverflowPromotions;
+import dev.tallow.common.primary.Site;
 import dev.tallow.remote.failover.DrainCoordinator;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.full.FailoverMethods;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Runs the {@link DrainCoordinator} for the tenants that this server owns. */
 public final class DrainRunner {
@@ -17,11 +19,9 @@ public final class DrainRunner {
 
   public static void start(
       ServerContext context,
-      OverflowPromotions promotions,
+      DrainCoordinator drains,
       LinkHandlers handlers,
-      SealRequests seals) {
-    DrainCoordinator drains =
-        new DrainCoordinator(context.catalog(), promotions::openCatalog, context.clock());
+      Function<Site, SealRequests> seals) {
     handlers.register(
         FailoverMethods.POLL_DRAINS,
         (poll, payload) -> drains.answerPoll(poll, context.listOwnedTenants()));
@@ -33,7 +33,7 @@ public final class DrainRunner {
             THREAD_COUNT,
             () -> drains.listPendingTenants(context.listOwnedTenants()),
             tenant -> {
-              seals.add(tenant.name());
+              Stream.of(Site.values()).forEach(site -> seals.apply(site).add(tenant.name()));
               drains.advanceDrain(tenant);
             });
   }

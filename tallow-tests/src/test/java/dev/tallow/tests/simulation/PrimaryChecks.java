@@ -165,7 +165,10 @@ final class PrimaryChecks {
     findImage(state);
     Site primary = state.controls().getPrimary().getPrimarySite();
     for (Backup full : state.listRunningFulls()) {
-      require(fullSites.get(full.id()) == primary, "FullHasOneSite", full.id());
+      require(
+          fullSites.computeIfAbsent(full.id(), id -> primary) == primary,
+          "FullHasOneSite",
+          full.id());
     }
     PrimaryRecord record = state.controls().getPrimary();
     for (Term term : record.terms()) {

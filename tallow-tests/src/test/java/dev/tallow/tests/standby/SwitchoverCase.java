@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.devcluster.Site;
+import dev.tallow.devcluster.client.TallowCli;
 import dev.tallow.source.spool.SpoolState;
 import dev.tallow.source.spool.TenantSpool;
 import dev.tallow.tests.harness.ClusterFixture;
@@ -95,7 +96,12 @@ final class SwitchoverCase {
 
   /** Follows {@link #checkBothDirections}, which leaves the source primary. */
   void checkForcedPromotionAndFailback() throws Exception {
+    fixture.getCluster().setLinkUp(false);
+    int unsentRow = putRow(Site.SOURCE);
+    acknowledgedRows.remove(unsentRow);
+    long unsentTime = System.currentTimeMillis();
     JsonNode promotion = fixture.runJson("standby", "promote", TENANT, "--keep-copy").get(0);
+    fixture.getCluster().setLinkUp(true);
 
     assertThat(promotion.path("promoted").asBoolean()).isTrue();
     putRow(Site.REMOTE);
@@ -109,6 +115,8 @@ final class SwitchoverCase {
                     .hasStackTraceContaining("is read-only at this site"));
     Set<Integer> fencedRows = readRows(Site.SOURCE, TABLE);
 
+    assertThat(fencedRows).contains(unsentRow);
+    checkUnsentLog(promotion, unsentTime, fencedRows);
     runUnderLoad(Site.REMOTE, "standby", "rejoin", TENANT);
     long fullCount = countFulls();
     interruptSourceQueue();
@@ -126,7 +134,34 @@ final class SwitchoverCase {
     assertThat(countFulls()).isEqualTo(fullCount);
   }
 
+  /**
+   * A repeated command has the same sync point, a final bound, and the restore of the lost rows.
+   */
+  private void checkUnsentLog(JsonNode first, long unsentTime, Set<Integer> fencedRows)
+      throws Exception {
+    JsonNode repeated =
+        await()
+            .atMost(TIMEOUT)
+            .until(
+                () -> fixture.runJson("standby", "promote", TENANT).get(0),
+                result ->
+                    result.path("source_drained").asBoolean()
+                        && !result.path("warnings").isEmpty());
+    assertThat(repeated.get("sync_point")).isEqualTo(first.get("sync_point"));
+    assertThat(
+            TallowCli.parseTime(repeated, "sync_point")
+                + 1000 * repeated.path("loss_seconds").asLong())
+        .isGreaterThan(unsentTime);
+    String backupId = repeated.at("/warnings/0").asText().replaceAll(".*--backup (\\S+).*", "$1");
+    fixture.runJson("restore", TENANT, "--backup", backupId, "--to-namespace", "unsent");
+    assertThat(readRows(Site.REMOTE, TableName.valueOf("unsent", TABLE.getQualifierAsString())))
+        .isEqualTo(fencedRows);
+  }
+
   private void checkRemotePrimary() throws Exception {
+    assertThat(fixture.runJson("uninstall", "--dry-run").path("obstacle").asText())
+        .contains("[" + TENANT + "] run at the remote site");
+    assertThat(fixture.runCommand("uninstall").stderr()).contains("run at the remote site");
     try (Admin admin = fixture.getConnection(Site.REMOTE).getAdmin()) {
       assertThat(admin.getDescriptor(TableName.valueOf(TENANT, "constant")).isReadOnly()).isTrue();
       assertThatThrownBy(() -> admin.deleteNamespace(TENANT)).hasMessageContaining("drop it there");
@@ -234,7 +269,7 @@ final class SwitchoverCase {
   }
 
   /** The keys spread over all regions. */
-  private void putRow(Site site) throws IOException {
+  private int putRow(Site site) throws IOException {
     int row = Integer.reverse(counter.incrementAndGet());
     try (Table table = fixture.getConnection(site).getTable(TABLE)) {
       table.put(new Put(Bytes.toBytes(row)).addColumn(FAMILY, FAMILY, FAMILY));
@@ -243,6 +278,7 @@ final class SwitchoverCase {
     writtenSites.add(site);
     long now = System.nanoTime();
     maxStopNanos.accumulateAndGet(now - lastWriteNanos.getAndSet(now), Math::max);
+    return row;
   }
 
   /** The first baseline restores the writes of every term. */
