@@ -19,14 +19,19 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.apache.hadoop.hbase.CompareOperator;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.ResultScanner;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.filter.BinaryComparator;
 import org.apache.hadoop.hbase.filter.FilterList;
 import org.apache.hadoop.hbase.filter.KeyOnlyFilter;
 import org.apache.hadoop.hbase.filter.MultiRowRangeFilter;
+import org.apache.hadoop.hbase.filter.MultipleColumnPrefixFilter;
+import org.apache.hadoop.hbase.filter.QualifierFilter;
 import org.apache.hadoop.hbase.util.Bytes;
 
 /** Reads what the source has in the columns that a revert plans. */
@@ -71,7 +76,11 @@ final class CurrentRows {
       if (currentSchema.families().stream().anyMatch(TableSchema.Family::newVersionBehavior)) {
         scanCells(table, scan, gets, earlierKeys::add);
       }
-      List<Result> results = Arrays.asList(table.get(List.copyOf(gets.values())));
+      Predicate<byte[]> hasNewVersionBehavior =
+          family -> currentSchema.findFamily(family).orElseThrow().newVersionBehavior();
+      List<Get> requests =
+          gets.values().stream().map(get -> createRequest(get, hasNewVersionBehavior)).toList();
+      List<Result> results = Arrays.asList(table.get(requests));
       for (Result result : results) {
         RevertCondition.findReadPoint(result)
             .ifPresent(
@@ -95,6 +104,36 @@ final class CurrentRows {
           });
     }
     return List.copyOf(current.values());
+  }
+
+  /**
+   * Returns a read of at least the columns of {@code get}. HBase loops for ever on a read that
+   * names several columns of a NEW_VERSION_BEHAVIOR family, if a file's ROWCOL Bloom filter lacks
+   * one; a file keeps that filter after the family's setting changes. So a filter selects those
+   * columns.
+   */
+  static Get createRequest(Get get, Predicate<byte[]> hasNewVersionBehavior) {
+    List<byte[]> families =
+        get.getFamilyMap().entrySet().stream()
+            .filter(entry -> entry.getValue().size() > 1)
+            .map(Map.Entry::getKey)
+            .filter(hasNewVersionBehavior)
+            .toList();
+    if (families.isEmpty()) {
+      return get;
+    }
+    Set<byte[]> qualifiers = new TreeSet<>(Bytes.BYTES_COMPARATOR);
+    get.getFamilyMap().values().forEach(qualifiers::addAll);
+    // As a prefix it would match every column.
+    qualifiers.remove(Cell.EMPTY);
+    Get request = new Get(get);
+    families.forEach(request::addFamily);
+    // A seek from a put with the empty qualifier would pass the family's older tombstones.
+    return request.setFilter(
+        new FilterList(
+            FilterList.Operator.MUST_PASS_ONE,
+            new QualifierFilter(CompareOperator.EQUAL, new BinaryComparator(Cell.EMPTY)),
+            new MultipleColumnPrefixFilter(qualifiers.toArray(byte[][]::new))));
   }
 
   /**
