@@ -91,7 +91,9 @@ public final class HdfsClients {
 
   /**
    * With NameNode HA, makes a call fail over after 5 s instead of 2 minutes. Hadoop repeats the
-   * call through the NameNode's retry cache, so a NameNode that is only slow runs it once.
+   * call through the NameNode's retry cache. {@link SharedFailoverProxyProvider} sets that timeout
+   * for its own calls, and lifts it for a slow NameNode. Any other provider needs it in the
+   * configuration, where it applies to every NameNode.
    */
   public static void limitNameNodeTimeout(Configuration configuration) {
     String prefix = HdfsClientConfigKeys.Failover.PROXY_PROVIDER_KEY_PREFIX + ".";
@@ -103,28 +105,38 @@ public final class HdfsClients {
         (nameService, provider) -> {
           if (provider.trim().equals(ConfiguredFailoverProxyProvider.class.getName())) {
             configuration.set(prefix + nameService, SharedFailoverProxyProvider.class.getName());
+          } else if (!provider.equals(SharedFailoverProxyProvider.class.getName())) {
+            limitRpcTimeout(configuration);
           }
         });
-    // Zero means no timeout.
-    int timeoutMillis = Client.getRpcTimeout(configuration);
-    if (timeoutMillis == 0 || timeoutMillis > NAMENODE_TIMEOUT_MILLIS) {
-      configuration.setInt(
-          CommonConfigurationKeys.IPC_CLIENT_RPC_TIMEOUT_KEY, NAMENODE_TIMEOUT_MILLIS);
-    }
-    // More attempts keep the time for which a call outlasts the lack of an active NameNode.
+    // More attempts keep the time for which a call outlasts the lack of an active NameNode, and
+    // its safe mode.
     int sleepMillis =
         configuration.getInt(
             HdfsClientConfigKeys.Failover.SLEEPTIME_MAX_KEY,
             HdfsClientConfigKeys.Failover.SLEEPTIME_MAX_DEFAULT);
     if (sleepMillis > FAILOVER_SLEEP_MILLIS) {
-      int attemptCount =
-          configuration.getInt(
-              HdfsClientConfigKeys.Failover.MAX_ATTEMPTS_KEY,
-              HdfsClientConfigKeys.Failover.MAX_ATTEMPTS_DEFAULT);
       configuration.setInt(HdfsClientConfigKeys.Failover.SLEEPTIME_MAX_KEY, FAILOVER_SLEEP_MILLIS);
+      Map.of(
+              HdfsClientConfigKeys.Failover.MAX_ATTEMPTS_KEY,
+              HdfsClientConfigKeys.Failover.MAX_ATTEMPTS_DEFAULT,
+              HdfsClientConfigKeys.Retry.MAX_ATTEMPTS_KEY,
+              HdfsClientConfigKeys.Retry.MAX_ATTEMPTS_DEFAULT)
+          .forEach(
+              (key, defaultCount) -> {
+                long attemptCount = configuration.getInt(key, defaultCount);
+                configuration.setInt(
+                    key, Ints.saturatedCast(attemptCount * sleepMillis / FAILOVER_SLEEP_MILLIS));
+              });
+    }
+  }
+
+  static void limitRpcTimeout(Configuration configuration) {
+    // Zero means no timeout.
+    int timeoutMillis = Client.getRpcTimeout(configuration);
+    if (timeoutMillis == 0 || timeoutMillis > NAMENODE_TIMEOUT_MILLIS) {
       configuration.setInt(
-          HdfsClientConfigKeys.Failover.MAX_ATTEMPTS_KEY,
-          Ints.saturatedCast((long) attemptCount * sleepMillis / FAILOVER_SLEEP_MILLIS));
+          CommonConfigurationKeys.IPC_CLIENT_RPC_TIMEOUT_KEY, NAMENODE_TIMEOUT_MILLIS);
     }
   }
 

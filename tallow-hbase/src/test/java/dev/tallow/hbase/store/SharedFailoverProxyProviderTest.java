@@ -2,17 +2,26 @@ package dev.tallow.hbase.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.NameNodeProxiesClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
+import org.apache.hadoop.hdfs.protocol.proto.ClientNamenodeProtocolProtos.ClientNamenodeProtocol;
+import org.apache.hadoop.hdfs.protocolPB.ClientNamenodeProtocolPB;
+import org.apache.hadoop.hdfs.protocolPB.ClientNamenodeProtocolServerSideTranslatorPB;
 import org.apache.hadoop.hdfs.server.namenode.ha.AbstractNNFailoverProxyProvider;
 import org.apache.hadoop.hdfs.server.namenode.ha.ConfiguredFailoverProxyProvider;
 import org.apache.hadoop.ipc.Client;
+import org.apache.hadoop.ipc.ProtobufRpcEngine2;
+import org.apache.hadoop.ipc.RPC;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
-/** No client connects, because a proxy does so only at its first call. */
+/** A proxy connects only at its first call. */
 class SharedFailoverProxyProviderTest {
   @Test
   void newClientStartsAtTheNameNodeThatAnotherFailedOverTo() throws IOException {
@@ -31,12 +40,59 @@ class SharedFailoverProxyProviderTest {
   }
 
   @Test
-  void onlyASiteWithAnotherNameNodeGetsTheShortTimeout() {
+  void onlyASiteWithAnotherNameNodeGetsTheShortTimeout() throws IOException {
     Configuration single = new Configuration();
     HdfsClients.limitNameNodeTimeout(single);
 
     assertThat(Client.getRpcTimeout(single)).isEqualTo(120_000);
-    assertThat(Client.getRpcTimeout(createConfiguration(1, 2))).isEqualTo(5_000);
+    // A NameNode without HA beside the nameservice gets no retry.
+    assertThat(Client.getRpcTimeout(createConfiguration(1, 2))).isEqualTo(120_000);
+    try (var provider = createProvider(1, 2)) {
+      assertThat(RPC.getConnectionIdForProxy(provider.getProxy().proxy))
+          .hasFieldOrPropertyWithValue("rpcTimeout", 5_000);
+    }
+  }
+
+  @Test
+  void retriesOutlastSafeModeAsLongAsWithTheSitesBackoff() {
+    Configuration configuration = createConfiguration(1, 2);
+
+    assertThat(
+            configuration.getInt("dfs.client.retry.max.attempts", 10)
+                * configuration.getInt("dfs.client.failover.sleep.max.millis", 15_000))
+        .isEqualTo(10 * 15_000);
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void nameNodeThatIsSlowerThanTheShortTimeoutExecutesCalls() throws IOException {
+    ClientProtocol slowNameNode =
+        Reflection.newProxy(
+            ClientProtocol.class,
+            (proxy, method, arguments) -> {
+              Thread.sleep(6_000);
+              return method.getName().equals("mkdirs") ? true : null;
+            });
+    Configuration serverConfiguration = new Configuration();
+    RPC.setProtocolEngine(
+        serverConfiguration, ClientNamenodeProtocolPB.class, ProtobufRpcEngine2.class);
+    RPC.Server server =
+        new RPC.Builder(serverConfiguration)
+            .setProtocol(ClientNamenodeProtocolPB.class)
+            .setInstance(
+                ClientNamenodeProtocol.newReflectiveBlockingService(
+                    new ClientNamenodeProtocolServerSideTranslatorPB(slowNameNode)))
+            .setBindAddress("127.0.0.1")
+            .setNumHandlers(8)
+            .build();
+    server.start();
+    int port = server.getPort();
+    try (FileSystem client =
+        FileSystem.newInstance(URI.create("hdfs://site"), createConfiguration(port, port))) {
+      assertThat(client.mkdirs(new Path("/directory"))).isTrue();
+    } finally {
+      server.stop();
+    }
   }
 
   private static AbstractNNFailoverProxyProvider<ClientProtocol> createProvider(
