@@ -13,5 +13,6 @@
 | **Defer the space limits until a major compaction** | Chosen. |
 
 - **Fix.** If the copy has recorded a purge, its activation leaves the space limits in a namespace property. `DeferredSpaceLimits` compacts the tables with a purge, waits until their old files are gone and the master has the new sizes, and applies the limits. Capture logs the limits as if they were in effect, and one that an operator sets meanwhile wins.
+- **Also.** HBase enables a table that the policy `DISABLE` has disabled only if its own master did that, so the table would stay disabled at a new primary. The same job enables a disabled table that exceeds such a limit, and the new master then enforces it. The log does not say who disabled a table, so one that is smaller at the new primary stays disabled.
 - **Cost.** A tenant with a space limit gets one major compaction of each table whose deletes were purged, at each change of primary. Its limits are not enforced until about four minutes after that ends. After an offline promotion they wait for a server. A limit that is removed meanwhile returns.
 - **Test.** `ThrottledCopyIT.spaceLimitWaitsForTheCompactionOfPurgedTombstones`.

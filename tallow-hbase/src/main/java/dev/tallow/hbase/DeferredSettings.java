@@ -14,10 +14,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
+import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.MasterProtos.SetQuotaRequest;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.QuotaProtos;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -48,7 +52,8 @@ public final class DeferredSettings {
   /**
    * Applies the deferred quotas of {@code namespace}, if the cluster has quotas, and returns the
    * properties that the namespace should have afterwards. While the copy has tombstones that the
-   * previous primary had purged, its space limits wait for {@link #applySpaceLimits}.
+   * previous primary had purged, or a table that a limit has disabled, its space limits wait for
+   * {@link #applySpaceLimits}.
    */
   public static Map<String, String> applyQuotas(Admin admin, String namespace) throws IOException {
     Map<String, String> properties =
@@ -58,7 +63,8 @@ public final class DeferredSettings {
     byte[] spaceLimits = filterQuotas(quotas, SetQuotaRequest::hasSpaceLimit);
     if (spaceLimits.length > 0
         && QuotasAndGrants.hasQuotas(admin)
-        && !AppliedPurge.listTables(admin.getConnection(), namespace).isEmpty()) {
+        && !(AppliedPurge.listTables(admin.getConnection(), namespace).isEmpty()
+            && listTablesDisabledByLimit(admin, namespace, spaceLimits).isEmpty())) {
       putValue(remaining, SPACE_LIMITS_KEY, spaceLimits);
       quotas = filterQuotas(quotas, quota -> !quota.hasSpaceLimit());
     }
@@ -72,6 +78,49 @@ public final class DeferredSettings {
 
   public static boolean hasSpaceLimits(NamespaceDescriptor namespace) {
     return namespace.getConfigurationValue(SPACE_LIMITS_KEY) != null;
+  }
+
+  /**
+   * Enables the tables that a deferred limit had disabled at the previous primary. HBase enables
+   * such a table again only if its own master has disabled it, which it does once the limit
+   * applies.
+   */
+  public static void enableLimitedTables(Admin admin, NamespaceDescriptor namespace)
+      throws IOException {
+    byte[] limits =
+        removeValue(new TreeMap<>(namespace.getConfiguration()), SPACE_LIMITS_KEY, Cell.EMPTY);
+    for (TableName table : listTablesDisabledByLimit(admin, namespace.getName(), limits)) {
+      admin.enableTable(table);
+    }
+  }
+
+  /** The log does not say who disabled a table, so one counts if it exceeds such a limit. */
+  private static List<TableName> listTablesDisabledByLimit(
+      Admin admin, String namespace, byte[] limits) throws IOException {
+    List<TableName> tables = new ArrayList<>();
+    for (SetQuotaRequest request : parseQuotas(limits)) {
+      QuotaProtos.SpaceQuota limit = request.getSpaceLimit().getQuota();
+      if (request.hasTableName()
+          && limit.getViolationPolicy() == QuotaProtos.SpaceViolationPolicy.DISABLE) {
+        TableName table =
+            TableName.valueOf(namespace, request.getTableName().getQualifier().toStringUtf8());
+        if (admin.tableExists(table)
+            && admin.isTableDisabled(table)
+            && measureTable(admin, table) > limit.getSoftLimit()) {
+          tables.add(table);
+        }
+      }
+    }
+    return tables;
+  }
+
+  private static long measureTable(Admin admin, TableName table) throws IOException {
+    Path directory =
+        CommonFSUtils.getTableDir(CommonFSUtils.getRootDir(admin.getConfiguration()), table);
+    return directory
+        .getFileSystem(admin.getConfiguration())
+        .getContentSummary(directory)
+        .getLength();
   }
 
   /** Applies the space limits that {@link #applyQuotas} has left, unless others replaced them. */

@@ -84,6 +84,9 @@ public final class DeferredSpaceLimits {
       return;
     }
     Compaction compaction = compactions.computeIfAbsent(namespace, key -> new Compaction());
+    if (compaction.files == null) {
+      DeferredSettings.enableLimitedTables(admin, admin.getNamespaceDescriptor(namespace));
+    }
     Map<Path, RegionInfo> files = listFiles(admin, namespace);
     if (compaction.files != null) {
       files.keySet().retainAll(compaction.files);

@@ -63,6 +63,8 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tallow's requests to the regions of a tenant that has used up its throttle. */
 class ThrottledCopyIT {
@@ -228,17 +230,21 @@ class ThrottledCopyIT {
     }
   }
 
-  @Test
-  void spaceLimitWaitsForTheCompactionOfPurgedTombstones() throws Exception {
-    String namespace = "tombstones";
+  /** With {@code isDisabled}, the limit has disabled the table at the previous primary. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void spaceLimitWaitsForTheCompactionOfPurgedTombstones(boolean isDisabled) throws Exception {
+    String namespace = "tombstones_" + isDisabled;
     TableName name = TableName.valueOf(namespace, "t");
     try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
         HBaseStandby standby = new HBaseStandby(site);
         StandbyReplica replica = standby.claim(new TenantId(namespace, 1), 1);
         Admin admin = site.getConnection().getAdmin()) {
       admin.setQuota(
-          QuotaSettingsFactory.limitNamespaceSpace(
-              namespace, 100_000, SpaceViolationPolicy.NO_WRITES));
+          isDisabled
+              ? QuotaSettingsFactory.limitTableSpace(name, 100_000, SpaceViolationPolicy.DISABLE)
+              : QuotaSettingsFactory.limitNamespaceSpace(
+                  namespace, 100_000, SpaceViolationPolicy.NO_WRITES));
       NamespaceSettings expected = NamespaceSettingsConverter.read(site.getConnection(), namespace);
       replica.applySettings(expected);
       replica.createTable(
@@ -270,6 +276,8 @@ class ThrottledCopyIT {
       admin.flush(name);
       assertThat(measureStore(admin, name)).isGreaterThan(100_000);
 
+      replica.setTableEnabled("t", !isDisabled);
+
       replica.promote(null, 1);
 
       assertThat(QuotasAndGrants.readQuotas(admin, namespace)).isEmpty();
@@ -287,6 +295,7 @@ class ThrottledCopyIT {
                 limits.runOnce(namespace::equals);
                 return QuotasAndGrants.readQuotas(admin, namespace).length > 0;
               });
+      assertThat(admin.isTableEnabled(name)).isTrue();
       assertThat(measureStore(admin, name)).isLessThan(100_000);
       assertThat(QuotasAndGrants.readQuotas(admin, namespace)).isEqualTo(expected.quotas());
       assertThat(DeferredSettings.hasSpaceLimits(admin.getNamespaceDescriptor(namespace)))
