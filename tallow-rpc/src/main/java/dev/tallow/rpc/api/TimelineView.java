@@ -82,6 +82,29 @@ public record TimelineView(
             .toList());
   }
 
+  /**
+   * Adds to a promoted copy's timeline the cuts of its {@code origin} up to {@code syncPoint},
+   * which a restore by name reaches, and the range between that and the copy's baseline.
+   */
+  public TimelineView prependOrigin(CatalogState origin, long syncPoint) {
+    Stream<Span> earlier =
+        listWindows(origin).stream()
+            .filter(window -> window.from() <= syncPoint)
+            .map(window -> Span.of(window.from(), Math.min(window.to(), syncPoint), "restorable"));
+    GapSpan hole =
+        GapSpan.of(
+            syncPoint,
+            restorable.isEmpty() ? Long.MAX_VALUE : restorable.get(0).from().toEpochMilli(),
+            "baseline",
+            null,
+            "the promoted copy has no cut before its oldest backup");
+    return new TimelineView(
+        Stream.concat(earlier, restorable.stream()).toList(),
+        Stream.concat(Stream.of(hole), gaps.stream()).toList(),
+        fulls,
+        incrementals);
+  }
+
   /** Keeps an evenly spaced sample of at most {@code maxCount} incrementals. */
   public TimelineView limitIncrementals(int maxCount) {
     int groupSize = (incrementals.size() - 1) / maxCount + 1;

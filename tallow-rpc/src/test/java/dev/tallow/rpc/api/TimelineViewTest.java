@@ -59,5 +59,14 @@ class TimelineViewTest {
         .containsExactly(TimelineView.Span.of(5_000, 6_000L, "restorable"));
     assertThat(promoted.gaps().get(1).from()).isEqualTo(Instant.ofEpochMilli(6_000));
     assertThat(promoted.gaps().get(1).message()).contains("acme@");
+
+    TimelineView.Span later = TimelineView.Span.of(8_000, 9_000L, "restorable");
+    TimelineView copy =
+        new TimelineView(List.of(later), List.of(), List.of(), List.of())
+            .prependOrigin(catalog.refresh(), 6_000);
+    assertThat(copy.restorable()).containsExactly(promoted.restorable().get(0), later);
+    assertThat(copy.gaps())
+        .singleElement()
+        .matches(gap -> gap.from().toEpochMilli() == 6_000 && gap.to().equals(later.from()));
   }
 }

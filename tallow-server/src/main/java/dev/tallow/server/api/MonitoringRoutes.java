@@ -4,6 +4,7 @@ import static dev.tallow.server.api.TenantParameter.requireTenant;
 
 import dev.tallow.common.config.MonitoringSettings;
 import dev.tallow.common.config.Units;
+import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.monitor.ComplianceReport;
@@ -13,6 +14,7 @@ import dev.tallow.operations.monitor.LinkUsage;
 import dev.tallow.operations.monitor.Metrics;
 import dev.tallow.operations.status.RemoteReport;
 import dev.tallow.operations.status.SiteReader;
+import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Content;
 import dev.tallow.rpc.api.Route;
@@ -70,11 +72,22 @@ record MonitoringRoutes(
   private TimelineView readTimeline(ApiRequest request) throws IOException {
     long from = request.parseTime("from", context.clock().instant(), Instant.EPOCH);
     TenantId tenant = requireTenant(context.catalog(), request);
+    CatalogState state = context.catalog().open(tenant).refresh();
     TimelineView timeline =
-        TimelineView.of(tenant, context.catalog().open(tenant).refresh(), from)
+        TimelineView.of(tenant, state, from)
             .limitIncrementals(
                 request.parseParameter("max_incrementals", Units::parseCount, Integer.MAX_VALUE));
-    return request.findScope().isPresent() ? TenantViews.restrictTimeline(timeline) : timeline;
+    if (request.findScope().isPresent()) {
+      return TenantViews.restrictTimeline(timeline);
+    }
+    Failover failover = state.controls().failover();
+    return failover == null
+            || request.getParameter("tenant").contains("@")
+            || failover.syncPoint() == 0
+            || !context.catalog().listTenants().contains(failover.origin())
+        ? timeline
+        : timeline.prependOrigin(
+            context.catalog().open(failover.origin()).getRecent(), failover.syncPoint());
   }
 
   private ComplianceReport computeReport(ApiRequest request) throws IOException {

@@ -89,10 +89,10 @@ function renderTimeline(timeline, tenant, status, events) {
 export async function loadTenant(status, session, nameOrId) {
   const [tenant] = status.tenants;
   // The remote site does not know a tenant until its first log arrives.
-  const fetchPart = (route, query, emptyValue) => (status.remote_reachable
-    ? fetchJson(`${getTenantPath(tenant)}/${route}`, query).catch((error) => (error.status === 404 ? emptyValue : null)) : null);
+  const fetchPart = (route, query, emptyValue, owner = tenant) => (status.remote_reachable
+    ? fetchJson(`${getTenantPath(owner)}/${route}`, query).catch((error) => (error.status === 404 ? emptyValue : null)) : null);
   const [timeline, fulls, incrementals, jobs, ids] = await Promise.all([
-    fetchPart('timeline', { max_incrementals: INCREMENTAL_MARK_COUNT }, EMPTY_TIMELINE),
+    fetchPart('timeline', { max_incrementals: INCREMENTAL_MARK_COUNT }, EMPTY_TIMELINE, tenant.promoted ? { name: nameOrId } : tenant),
     fetchPart('backups', { type: 'full', limit: fullTable.limit }, []),
     fetchPart('backups', { type: 'incremental', limit: incrementalTable.limit }, []),
     status.remote_reachable ? fetchOptionalJson('restores', { tenant: nameOrId }) : null,
