@@ -7,6 +7,7 @@ import dev.tallow.common.primary.SiteRole;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.Window;
 import java.io.IOException;
 import java.time.Instant;
@@ -89,9 +90,10 @@ public final class CopyEligibility {
   }
 
   /** Describes the first unreadable one of the tables that the catalog expects of the copy. */
-  public static Optional<String> findUnreadableTable(StandbyContext context) throws IOException {
-    return new FileCheck(context.cluster(), context.catalog().getTenant().name())
-        .findUnreadableTable(CopyScrubber.listTables(context.catalog().getState().standby()));
+  public static Optional<String> findUnreadableTable(StandbyCluster cluster, TenantCatalog catalog)
+      throws IOException {
+    return new FileCheck(cluster, catalog.getTenant().name())
+        .findUnreadableTable(CopyScrubber.listTables(catalog.getState().standby()));
   }
 
   /**

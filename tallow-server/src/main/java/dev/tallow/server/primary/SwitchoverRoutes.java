@@ -25,9 +25,14 @@ import java.time.Instant;
 import java.util.List;
 
 /** Requests and describes switchovers. A request for the pending one's target changes nothing. */
-record SwitchoverRoutes(ServerContext context, SiteClusters clusters, PauseDetector pauses) {
+record SwitchoverRoutes(
+    ServerContext context, SiteClusters clusters, PauseDetector pauses, SwitchoverDryRun dryRun) {
   private static final String PATH = "/v1/tenants/{tenant}/standby/switchover";
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
+
+  SwitchoverRoutes(ServerContext context, SiteClusters clusters, PauseDetector pauses) {
+    this(context, clusters, pauses, new SwitchoverDryRun(context, clusters));
+  }
 
   List<Route> listRoutes() {
     return List.of(
@@ -40,7 +45,8 @@ record SwitchoverRoutes(ServerContext context, SiteClusters clusters, PauseDetec
             }));
   }
 
-  private SwitchoverView requestSwitchover(ApiRequest request) throws IOException {
+  private SwitchoverView requestSwitchover(ApiRequest request)
+      throws IOException, InterruptedException {
     TenantId tenant = requireTenant(context.catalog(), request);
     request.getParameter("to");
     Site target = request.parseParameter("to", Site::parse, Site.REMOTE);
@@ -54,6 +60,7 @@ record SwitchoverRoutes(ServerContext context, SiteClusters clusters, PauseDetec
     }
     clusters.checkSource();
     if (request.isSet("dry_run")) {
+      dryRun.checkTenant(catalog, target);
       return describeWithoutRequest(tenant, state, State.PREPARING);
     }
     return describeSwitchover(
