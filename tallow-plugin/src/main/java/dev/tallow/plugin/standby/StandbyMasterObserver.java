@@ -63,6 +63,7 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
             CoprocessorReload.getServerState(services, StandbyMasterObserver.class, () -> this));
     // The master writes the reference files of splits and merges, and the table descriptors.
     BlockSync.enableAtRemoteSite(environment::getConfiguration);
+    MetadataSync.enableForMaster(services);
   }
 
   /** The hooks also run after a linkage fault. One that meets the fault refuses its DDL. */
