@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Suppliers;
+import com.google.common.io.Files;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.standby.HBaseStandbySnapshots;
@@ -12,31 +15,53 @@ import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.clone.SnapshotCluster;
 import dev.tallow.remote.clone.StandbySnapshot;
+import dev.tallow.remote.restore.TablePath;
 import dev.tallow.remote.standby.StandbyStatus;
+import dev.tallow.tests.Compactions;
 import dev.tallow.tests.harness.ClusterFixture;
+import dev.tallow.tests.plugin.RandomRequests;
+import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.hadoop.fs.FileStatus;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
+import org.apache.hadoop.hbase.master.TableNamespaceManager;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
+import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore that clones a snapshot of the standby equals one from the repository. */
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class CloneRestoreIT {
   private static final String THRESHOLD = "restore.snapshot-threshold";
   private static final String CAP = "restore.snapshot-cap-percent";
@@ -46,6 +71,7 @@ class CloneRestoreIT {
   static final ClusterFixture FIXTURE =
       new ClusterFixture(
           new ClusterSpec()
+              .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true")
               .withSetting("full.snapshot-pause", "1s")
               .withSetting("restore.clones", "true")
               .withSetting("restore.snapshot-interval", "2s")
@@ -55,6 +81,18 @@ class CloneRestoreIT {
   private static RestoreClient client;
   private static Connection source;
   private static SnapshotCluster snapshots;
+
+  /** The tests that leave tables behind run last, because each table delays the next snapshot. */
+  private static final int LATE = Order.DEFAULT + 1;
+
+  private static final Supplier<Copies> COPIES = Suppliers.memoize(CloneRestoreIT::runHistories);
+
+  /** Three copies of one cut, after the same history. */
+  private record Copies(LaterHistory cloned, LaterHistory promoted, LaterHistory expected) {}
+
+  private interface HistoryStep {
+    void run(LaterHistory history) throws Exception;
+  }
 
   @BeforeAll
   static void openClients() throws IOException {
@@ -188,6 +226,170 @@ class CloneRestoreIT {
     for (TableName table : List.of(plain, tagged, expiring)) {
       dropTable(table);
     }
+  }
+
+  @Test
+  @Order(LATE)
+  void cloneAnswersLikeARestoreFromTheRepositoryInALaterHistory() {
+    COPIES.get().cloned().assertEqualTo(COPIES.get().expected());
+  }
+
+  @Test
+  @Order(LATE)
+  @ExpectedToFail(
+      value = "a promoted copy keeps the standby's overwritten and deleted cells",
+      withExceptions = AssertionError.class)
+  void promotedCopyAnswersLikeARestoreFromTheRepositoryInALaterHistory() {
+    COPIES.get().promoted().assertEqualTo(COPIES.get().expected());
+  }
+
+  /** Throws no AssertionError, which an expected failure would accept. */
+  private static Copies runHistories() {
+    TableName table = TableName.valueOf("later", "t");
+    try (Admin admin = FIXTURE.getConnection(Site.REMOTE).getAdmin()) {
+      new RestorePair(client, table, writeEarlierHistory(table), "later").assertCloned();
+      FIXTURE.runJson("standby", "promote", "later");
+      List<LaterHistory> histories =
+          Stream.of("later_chosen", "later", "later_expected")
+              .map(name -> new LaterHistory(client.getSite(), TableName.valueOf(name, "t"), ~SEED))
+              .toList();
+      runStep(histories, LaterHistory::changeRows);
+      admin.compactionSwitch(false, List.of());
+      try {
+        runStep(histories, LaterHistory::changeRegions);
+      } finally {
+        admin.compactionSwitch(true, List.of());
+      }
+      runStep(histories, LaterHistory::compactRegions);
+      return new Copies(histories.get(0), histories.get(1), histories.get(2));
+    } catch (Exception | AssertionError e) {
+      throw new IllegalStateException("cannot run the later histories", e);
+    }
+  }
+
+  private static void runStep(List<LaterHistory> histories, HistoryStep step) throws IOException {
+    IoFutures.mapAll(
+        histories,
+        history -> {
+          try {
+            step.run(history);
+            return history;
+          } catch (Exception e) {
+            throw new IOException(e);
+          }
+        });
+  }
+
+  /** Gives the standby several files, and stale and live tombstones. Returns the cut. */
+  private static long writeEarlierHistory(TableName name) throws Exception {
+    RandomRequests requests =
+        new RandomRequests(SEED, LaterHistory.ROW_COUNT, LaterHistory.FAMILIES);
+    try (Admin admin = source.getAdmin();
+        Admin remote = FIXTURE.getConnection(Site.REMOTE).getAdmin();
+        Table table = source.getTable(name)) {
+      admin.createNamespace(NamespaceDescriptor.create(name.getNamespaceAsString()).build());
+      admin.createTable(
+          LaterHistory.createDescriptor(name, family -> family),
+          new byte[][] {RandomRequests.formatRow(LaterHistory.ROW_COUNT / 2)});
+      waitForRestorableCut(name);
+      for (int round = 0; round < 4; round++) {
+        for (int index = 0; index < 6; index++) {
+          List<Mutation> writes =
+              IntStream.range(0, LaterHistory.ROW_COUNT)
+                  .mapToObj(row -> requests.createWrite(RandomRequests.formatRow(row)))
+                  .toList();
+          table.batch(writes, new Object[writes.size()]);
+        }
+        waitForRestorableCut(name);
+        remote.flush(name);
+        if (round == 1) {
+          takeSnapshot(name);
+        } else if (round == 2) {
+          admin.flush(name);
+          Compactions.compactTable(admin, name);
+        }
+      }
+    }
+    return waitForRestorableCut(name);
+  }
+
+  @Test
+  @Order(LATE + 1)
+  void regionLimitOrCorruptBlockSelectsTheRepository() throws Exception {
+    TableName name = TableName.valueOf("damaged", "t");
+    Random random = new Random(SEED);
+    try (Admin admin = source.getAdmin();
+        Admin remote = FIXTURE.getConnection(Site.REMOTE).getAdmin();
+        BufferedMutator table = source.getBufferedMutator(name)) {
+      admin.createNamespace(NamespaceDescriptor.create("damaged").build());
+      admin.createTable(LaterHistory.createDescriptor(name, family -> family));
+      waitForRestorableCut(name);
+      // The standby gets a region that the source lacks.
+      byte[] region = remote.getRegions(name).get(0).getRegionName();
+      remote.splitRegionAsync(region, Bytes.toBytes("z")).get();
+      for (int index = 0; index < 200; index++) {
+        byte[] value = new byte[100_000];
+        random.nextBytes(value);
+        byte[] family = LaterHistory.FAMILIES.get(0);
+        table.mutate(new Put(RandomRequests.formatRow(index)).addColumn(family, family, value));
+      }
+      table.flush();
+      waitForRestorableCut(name);
+      remote.flush(name);
+      remote.runCatalogJanitor();
+      takeSnapshot(name);
+      remote.createNamespace(
+          NamespaceDescriptor.create("limited")
+              .addConfiguration(TableNamespaceManager.KEY_MAX_REGIONS, "1")
+              .build());
+    }
+    long cut = waitForRestorableCut(name);
+    assertThat(restoreTable(cut, "limited").reason()).contains("limits its regions");
+    assertThat(restoreTable(cut, "intact")).isEqualTo(TablePath.ofClone("t"));
+
+    corruptLargestBlocks();
+
+    assertThat(restoreTable(cut, "repaired").method()).isEqualTo(TablePath.Method.REPOSITORY);
+    assertThat(
+            scanTable(Site.REMOTE, TableName.valueOf("repaired", "t"))
+                .equals(scanTable(Site.SOURCE, name)))
+        .isTrue();
+  }
+
+  private static TablePath restoreTable(long cut, String namespace) throws IOException {
+    return client.restore(RestoreClient.createRequest("damaged", cut, namespace)).paths().get(0);
+  }
+
+  /** Overwrites a few bytes in every replica of the standby's files of over 10 MB. */
+  private static void corruptLargestBlocks() throws IOException {
+    Path root = CommonFSUtils.getRootDir(client.getSite().getConfiguration());
+    var hdfs = (DistributedFileSystem) root.getFileSystem(client.getSite().getConfiguration());
+    List<String> blockNames = new ArrayList<>();
+    String pool = "";
+    for (FileStatus file :
+        hdfs.globStatus(new Path(root, "{archive/data,data}/damaged/t/*/one/*"))) {
+      if (file.getLen() > 10_000_000) {
+        var block = hdfs.getClient().getLocatedBlocks(file.getPath().toUri().getPath(), 0).get(0);
+        blockNames.add(block.getBlock().getBlockName());
+        pool = block.getBlock().getBlockPoolId();
+      }
+    }
+    assertThat(blockNames).isNotEmpty();
+    File directory = FIXTURE.getCluster().getDirectory().resolve("data").toFile();
+    for (File replica : Files.fileTraverser().depthFirstPreOrder(directory)) {
+      if (blockNames.contains(replica.getName()) && replica.getPath().contains(pool)) {
+        try (FileChannel content = FileChannel.open(replica.toPath(), StandardOpenOption.WRITE)) {
+          content.write(ByteBuffer.allocate(64), 7_000_000);
+        }
+      }
+    }
+  }
+
+  private static void takeSnapshot(TableName table) throws IOException {
+    long startTime = System.currentTimeMillis();
+    FIXTURE.getCluster().updateSetting(THRESHOLD, "1B");
+    waitForSnapshot(table, startTime);
+    FIXTURE.getCluster().updateSetting(THRESHOLD, "1TB");
   }
 
   private static List<String> scanTable(Site site, TableName table) throws IOException {
