@@ -16,6 +16,8 @@ import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.regionserver.StoreFileWriter;
+import org.apache.hadoop.hbase.regionserver.compactions.CompactionConfiguration;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +46,33 @@ class VersionMarkerTest extends LoggedRegionFixture {
     region.compact(true);
     assertValues("corrected");
     removeHooks();
+    assertValues("corrected");
+  }
+
+  @Test
+  void repeatedPutIsVisibleAfterAMinorCompactionWithHistoricalFiles() throws IOException {
+    openRegion(
+        ColumnFamilyDescriptorBuilder.newBuilder(KEY)
+            .setConfiguration(StoreFileWriter.ENABLE_HISTORICAL_COMPACTION_FILES, "true")
+            .setConfiguration(CompactionConfiguration.HBASE_HSTORE_COMPACTION_MIN_KEY, "2")
+            .setConfiguration(
+                CompactionConfiguration.HBASE_HSTORE_COMPACTION_MAX_SIZE_KEY, "50000"));
+    // A store's file hooks reach only an observer that precedes the opening.
+    region.close();
+    reopenRegion();
+    // The compaction omits this file, and so keeps the markers.
+    writeValue(1, "x".repeat(100_000), NO_TTL);
+    region.flush(true);
+    deleteVersions(1);
+    region.flush(true);
+    for (int index = 0; index < 2; index++) {
+      writeValue(1, "corrected", NO_TTL);
+      region.flush(true);
+    }
+
+    region.compact(/* majorCompaction= */ false);
+
+    assertThat(region.getStore(KEY).getStorefilesCount()).isEqualTo(3);
     assertValues("corrected");
   }
 
