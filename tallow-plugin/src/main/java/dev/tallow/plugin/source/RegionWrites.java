@@ -120,6 +120,7 @@ final class RegionWrites {
    */
   boolean endBatch(MiniBatchOperationInProgress<Mutation> batch) {
     boolean lacksDiscards = discards.endBatch();
+    Hook.runGuarded(() -> discards.trackUnloggedPuts(batch), lossRecorder);
     Hook.runGuarded(() -> batchLock.unlockBatch(batch), lossRecorder);
     Hook.runGuarded(() -> flushSuspension.endBatch(region), lossRecorder);
     return lacksDiscards;

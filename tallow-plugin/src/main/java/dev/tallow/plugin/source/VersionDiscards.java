@@ -15,14 +15,18 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HStore;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
+import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.regionserver.ScanOptions;
 import org.apache.hadoop.hbase.regionserver.Store;
 import org.apache.hadoop.hbase.regionserver.compactions.CompactionRequest;
+import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
 import org.apache.hadoop.hbase.wal.WALKeyImpl;
@@ -160,6 +164,34 @@ final class VersionDiscards {
   /** Accounts for a mutation that may skip the WAL, and so {@link #trackEdit}. */
   void trackUnloggedMutation() {
     stores.forEach(StoreTtls::trackUnknownTombstone);
+  }
+
+  /** Accounts for the puts of an ended batch that skipped the WAL, and so got no markers. */
+  void trackUnloggedPuts(MiniBatchOperationInProgress<Mutation> batch) {
+    for (int index = 0; index < batch.size(); index++) {
+      Mutation mutation = batch.getOperation(index);
+      if (WriteDurability.skipsWal(mutation, region)) {
+        for (List<Cell> cells : mutation.getFamilyCellMap().values()) {
+          cells.forEach(cell -> trackUnloggedPut(mutation, cell));
+        }
+      }
+    }
+  }
+
+  private void trackUnloggedPut(Mutation mutation, Cell cell) {
+    StoreTtls state = findState(cell);
+    if (state == null || CellUtil.isDelete(cell)) {
+      return;
+    }
+    // The cells of an increment or append have neither their timestamp nor the mutation's TTL.
+    state.trackTimestamp(
+        cell.getTimestamp() == HConstants.LATEST_TIMESTAMP
+            ? EnvironmentEdgeManager.currentTime()
+            : cell.getTimestamp());
+    long ttl = TtlRange.readTtl(cell);
+    state.trackTtl(ttl == TtlRange.NO_TTL ? mutation.getTTL() : ttl);
+    state.endOrdering();
+    state.requestFullSweep();
   }
 
   /**

@@ -37,11 +37,15 @@ final class WriteDurability {
         : mutation.getDurability();
   }
 
+  static boolean skipsWal(Mutation mutation, Region region) {
+    return getDurability(mutation, region) == Durability.SKIP_WAL;
+  }
+
   static boolean skipsWal(MiniBatchOperationInProgress<Mutation> batch, Region region) {
     for (int index = 0; index < batch.size(); index++) {
       if (batch.getOperationStatus(index).getOperationStatusCode()
               == HConstants.OperationStatusCode.NOT_RUN
-          && getDurability(batch.getOperation(index), region) == Durability.SKIP_WAL) {
+          && skipsWal(batch.getOperation(index), region)) {
         return true;
       }
     }

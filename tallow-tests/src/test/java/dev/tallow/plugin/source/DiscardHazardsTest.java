@@ -22,6 +22,7 @@ import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
@@ -103,6 +104,23 @@ class DiscardHazardsTest extends LoggedRegionFixture {
     assertThat(LocalFiles.scanCells(region, new Scan().withStopRow(OTHER_ROW)))
         .singleElement(STRING)
         .contains("/" + (now + 5));
+  }
+
+  @Test
+  void putThatSkippedTheWalUnderTheKillSwitchIsSwept() throws IOException {
+    openRegion(1);
+    writePut(KEY, 1, NO_TTL);
+    region.flush(true);
+    setKillSwitch(true);
+    Put put = new Put(KEY).addColumn(KEY, KEY, now + 2, KEY).setTTL(DAY_MILLIS);
+    region.put(put.setDurability(Durability.SKIP_WAL));
+    setKillSwitch(false);
+    region.flush(true);
+
+    region.compact(/* majorCompaction= */ true);
+
+    EnvironmentEdgeManager.injectEdge(() -> System.currentTimeMillis() + 2 * DAY_MILLIS);
+    assertThat(LocalFiles.scanCells(region, new Scan())).isEmpty();
   }
 
   private void setKillSwitch(boolean disabled) throws IOException {
