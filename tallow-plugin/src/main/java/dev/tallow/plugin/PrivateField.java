@@ -24,6 +24,7 @@ public enum PrivateField {
   TRACKER_RESULT_VERSIONS(
       "regionserver.querymatcher.NewVersionBehaviorTracker", "resultMaxVersions"),
   TRUNCATION_PRESERVES_SPLITS("master.procedure.TruncateTableProcedure", "preserveSplits"),
+  WAL_USES_HSYNC("regionserver.wal.AbstractFSWAL", "useHsync"),
   WAL_WRITER("regionserver.wal.AbstractFSWAL", "writer"),
   WRITES_ENABLED("regionserver.HRegion$WriteState", "writesEnabled");
 
