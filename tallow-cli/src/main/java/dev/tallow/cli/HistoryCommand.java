@@ -8,6 +8,7 @@ import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.status.Times;
 import dev.tallow.rpc.api.ApiClient;
+import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.HistoryView;
 import java.io.IOException;
 import java.time.Duration;
@@ -20,6 +21,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Function;
@@ -152,8 +154,18 @@ final class HistoryCommand extends Subcommand {
     String path = ApiClient.formatPath("/v1/tenants/%s/history", tenant);
     try {
       return api.post(path, request, RestoreCommand.SUBMIT_TIMEOUT, HistoryView.class);
-    } catch (IOException e) {
-      return api.post(path, request, RestoreCommand.SUBMIT_TIMEOUT, HistoryView.class);
+    } catch (IOException | ApiException e) {
+      if (e instanceof ApiException refusal
+          && refusal.getStatusCode() != ApiException.UNAVAILABLE) {
+        throw refusal;
+      }
+      // Another server takes over, or this one finishes its other large responses.
+      return new Poller(ApiClient.DEFAULT_TIMEOUT)
+          .poll(
+              () ->
+                  Optional.of(
+                      api.post(path, request, RestoreCommand.SUBMIT_TIMEOUT, HistoryView.class)),
+              () -> "no server returned the history");
     }
   }
 

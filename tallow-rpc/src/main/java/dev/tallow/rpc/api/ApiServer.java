@@ -56,6 +56,7 @@ public final class ApiServer implements Closeable {
 
   private final HttpServer server;
   private final AccessControl access;
+  private final ResponseWriter responses;
   private final List<Route> routes = new ArrayList<>();
   private final Map<Route, Executor> routeExecutors = new HashMap<>();
 
@@ -66,6 +67,7 @@ public final class ApiServer implements Closeable {
       Settings settings, List<Route> siteRoutes, AccessControl access, TaskRunner tasks)
       throws IOException {
     this.access = access;
+    this.responses = new ResponseWriter(tasks.newExecutor("api-response", THREAD_COUNT));
     routes.add(Route.ofGet(HEALTH_PATH, request -> checkHealth()).withAccess(Route.Access.PUBLIC));
     routes.addAll(access.listRoutes());
     routes.addAll(siteRoutes);
@@ -132,7 +134,7 @@ public final class ApiServer implements Closeable {
             server.getExecutor());
   }
 
-  private static void sendFailure(HttpExchange exchange, Throwable failure) {
+  private void sendFailure(HttpExchange exchange, Throwable failure) {
     int statusCode = getStatusCode(failure);
     if (statusCode >= 500) {
       LOG.warn("{} {} failed", exchange.getRequestMethod(), exchange.getRequestURI(), failure);
@@ -145,7 +147,7 @@ public final class ApiServer implements Closeable {
             isExplained ? String.valueOf(failure.getMessage()) : failure.toString()));
   }
 
-  private static void sendResponse(HttpExchange exchange, int statusCode, Object response) {
+  private void sendResponse(HttpExchange exchange, int statusCode, Object response) {
     try (exchange) {
       Content content =
           response instanceof Content given
@@ -162,8 +164,13 @@ public final class ApiServer implements Closeable {
       if (statusCode == ApiException.UNAUTHENTICATED) {
         headers.set("WWW-Authenticate", "Bearer");
       }
-      exchange.sendResponseHeaders(statusCode, body.length);
-      exchange.getResponseBody().write(body);
+      if (!responses.trySend(exchange, statusCode, body)) {
+        sendResponse(
+            exchange,
+            ApiException.UNAVAILABLE,
+            new ApiException.Body(
+                "this process is sending too many large responses; repeat the request"));
+      }
     } catch (IOException | RuntimeException e) {
       LOG.info("cannot send the response to {}: {}", exchange.getRequestURI(), e.toString());
     }

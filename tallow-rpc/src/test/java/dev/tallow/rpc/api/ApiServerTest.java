@@ -2,7 +2,9 @@ package dev.tallow.rpc.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Closer;
 import com.sun.net.httpserver.HttpServer;
 import dev.tallow.common.config.ApiSettings;
 import dev.tallow.common.config.Settings;
@@ -21,14 +23,18 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -94,6 +100,35 @@ class ApiServerTest {
             ApiException.class,
             e -> assertThat(e.getStatusCode()).isEqualTo(ApiException.BAD_REQUEST))
         .hasMessageContaining("to is required");
+  }
+
+  @Test
+  void unreadResponsesHaveALimitAndATimeout() throws Exception {
+    Change large = new Change("x".repeat(15 << 20), Instant.EPOCH);
+    try (ApiServer busy =
+            newServer(
+                List.of(
+                    Route.ofGet("/v1/large", request -> large).withAccess(Route.Access.PUBLIC)));
+        Closer sockets = Closer.create()) {
+      List<String> statusLines = new ArrayList<>();
+      for (int count = 0; count < 5; count++) {
+        Socket socket = sockets.register(new Socket());
+        socket.setReceiveBufferSize(4_096);
+        socket.connect(new InetSocketAddress("127.0.0.1", busy.getPort()));
+        socket
+            .getOutputStream()
+            .write("GET /v1/large HTTP/1.1\r\nHost: test\r\n\r\n".getBytes(StandardCharsets.UTF_8));
+        statusLines.add(new String(socket.getInputStream().readNBytes(12), StandardCharsets.UTF_8));
+      }
+      assertThat(statusLines).endsWith("HTTP/1.1 200", "HTTP/1.1 503");
+
+      ApiClient client = newClient("http://127.0.0.1:" + busy.getPort());
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .pollInterval(Duration.ofSeconds(2))
+          .ignoreExceptions()
+          .until(() -> client.get("/v1/large", Change.class).equals(large));
+    }
   }
 
   @Test
