@@ -180,6 +180,7 @@ public final class StandbyControl {
               .formatted(tenant.name()));
     }
     if (!keepsCopy) {
+      CopyEligibility.checkHistory(tenant, state);
       checkProven(tenant, state);
     }
     ReloadGuard.checkPromotion(tenant, state, keepsCopy);
@@ -309,7 +310,8 @@ public final class StandbyControl {
     Controls controls = update.getState().controls();
     var copy =
         new Switchover.Copy(
-            syncPoint, update.getState().standby().replica().tombstones().maxStaleTimestamp());
+            controls.limitToHistory(syncPoint),
+            update.getState().standby().replica().tombstones().maxStaleTimestamp());
     controls
         .findPendingSwitchover()
         .ifPresent(request -> update.setControls(controls.withSwitchover(request.withCopy(copy))));

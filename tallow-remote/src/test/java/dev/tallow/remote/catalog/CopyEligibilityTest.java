@@ -5,17 +5,20 @@ import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.Term;
 import dev.tallow.remote.catalog.StandbyState.Phase;
+import dev.tallow.remote.primary.Promotions;
 import dev.tallow.remote.primary.SwitchoverObstacles;
 import dev.tallow.remote.primary.TermChanges;
 import dev.tallow.remote.standby.CopyEligibility;
 import dev.tallow.remote.standby.StagingTables;
 import dev.tallow.remote.standby.StandbyCluster;
+import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
 import java.time.Duration;
@@ -28,6 +31,20 @@ import org.junit.jupiter.api.Test;
 /** Which copy may become primary. */
 class CopyEligibilityTest extends StandbyProtectionTestBase {
   @Test
+  void sourceIsNotPromotedBeforeTheBaselineOfItsRejoin() throws IOException {
+    startRejoin();
+
+    assertThatThrownBy(() -> requestPromotion(false))
+        .isInstanceOf(RefusedException.class)
+        .hasMessageContaining("--keep-copy")
+        .hasMessageContaining("tallow restore " + SUCCESSOR);
+
+    fixture.completeFull();
+    requestPromotion(false);
+    assertThat(fixture.catalog.refresh().controls().findPendingSwitchover()).isPresent();
+  }
+
+  @Test
   void applierLoadsNoCutOfTheDeposedSource() throws Exception {
     startRejoin();
     fixture.catalog.updateStandby(StandbyState::withPromotionRequested);
@@ -36,6 +53,19 @@ class CopyEligibilityTest extends StandbyProtectionTestBase {
 
     assertThat(getStandby().phase()).isEqualTo(Phase.NEEDS_BASELINE);
     assertThat(replicaCalls).isEmpty();
+  }
+
+  @Test
+  void keptSourceHoldsTheWritesUpToTheFirstPromotion() throws IOException {
+    long lastCut = startRejoin();
+    requestPromotion(true);
+    fixture.catalog.updateStandby(standby -> standby.withProgress(lastCut, lastCut, CONTENT));
+
+    CatalogState state =
+        fixture.catalog.commit(update -> StandbyControl.recordCopy(update, lastCut));
+
+    assertThat(StandbyStatus.compute(state).syncPoint()).isEqualTo(syncPoint);
+    assertThat(state.controls().switchover().copy().syncPoint()).isEqualTo(syncPoint);
   }
 
   @Test
@@ -123,5 +153,10 @@ class CopyEligibilityTest extends StandbyProtectionTestBase {
     fixture.catalog.updateControls(
         controls -> controls.withPrimary(controls.getPrimary().rejoinSecondary()));
     return lastCut;
+  }
+
+  private void requestPromotion(boolean keepsCopy) throws IOException {
+    fixture.catalog.commit(
+        update -> Promotions.requestPromotion(update, TENANT, Site.SOURCE, keepsCopy));
   }
 }
