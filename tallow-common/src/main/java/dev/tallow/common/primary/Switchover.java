@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param drainTime when the drain began, or zero
  * @param copy set once the standby's term has begun
  * @param endTime when the target became writable or the request failed, or zero
+ * @param requestTime by a server's clock; zero for a promotion, and before format 6
  * @param error what delays the request, or why it failed
  */
 public record Switchover(
@@ -24,6 +25,7 @@ public record Switchover(
     long drainTime,
     @Nullable Copy copy,
     long endTime,
+    long requestTime,
     @Nullable String error) {
 
   /**
@@ -35,7 +37,12 @@ public record Switchover(
   public record Copy(long syncPoint, long maxStaleTimestamp) {}
 
   public static Switchover create(Site target, long deadline) {
-    return new Switchover(target, false, deadline, 0, 0, null, 0, null);
+    return new Switchover(target, false, deadline, 0, 0, null, 0, 0, null);
+  }
+
+  public Switchover withRequestTime(long time) {
+    return new Switchover(
+        target, isForced, deadline, targetLogTime, drainTime, copy, endTime, time, error);
   }
 
   public boolean hasEnded() {
@@ -47,29 +54,32 @@ public record Switchover(
   }
 
   public Switchover withForcedDeadline(long time) {
-    return new Switchover(target, true, time, targetLogTime, drainTime, copy, endTime, error);
+    return new Switchover(
+        target, true, time, targetLogTime, drainTime, copy, endTime, requestTime, error);
   }
 
   public Switchover withTargetLogTime(long time) {
-    return new Switchover(target, isForced, deadline, time, drainTime, copy, endTime, error);
+    return new Switchover(
+        target, isForced, deadline, time, drainTime, copy, endTime, requestTime, error);
   }
 
   /** The target's capture must report again, while the switchover can still be cancelled. */
   public Switchover withDrainTime(long time) {
-    return new Switchover(target, isForced, deadline, 0, time, copy, endTime, null);
+    return new Switchover(target, isForced, deadline, 0, time, copy, endTime, requestTime, null);
   }
 
   public Switchover withCopy(Copy newCopy) {
     return new Switchover(
-        target, isForced, deadline, targetLogTime, drainTime, newCopy, endTime, null);
+        target, isForced, deadline, targetLogTime, drainTime, newCopy, endTime, requestTime, null);
   }
 
   public Switchover withEndTime(long time) {
-    return new Switchover(target, isForced, deadline, targetLogTime, drainTime, copy, time, error);
+    return new Switchover(
+        target, isForced, deadline, targetLogTime, drainTime, copy, time, requestTime, error);
   }
 
   public Switchover withError(@Nullable String newError) {
     return new Switchover(
-        target, isForced, deadline, targetLogTime, drainTime, copy, endTime, newError);
+        target, isForced, deadline, targetLogTime, drainTime, copy, endTime, requestTime, newError);
   }
 }

@@ -112,7 +112,7 @@ class PromotedScopeTest {
             .withFailover(
                 new Failover(
                     TENANT, SYNC_POINT, Failover.Phase.PROMOTED, LOG_END, null, 0, error, null))
-            .withSwitchover(new Switchover(Site.REMOTE, false, LOG_END, 0, 0, null, 0, error));
+            .withSwitchover(new Switchover(Site.REMOTE, false, LOG_END, 0, 0, null, 0, 0, error));
 
     assertThat(readReport(controls).toString()).doesNotContain(error).contains("has the cause");
   }

@@ -71,7 +71,9 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
       update.setControls(
           controls
               .withPrimary(controls.getPrimary().advanceRevision())
-              .withSwitchover(Switchover.create(target, update.getTime() + timeout.toMillis())));
+              .withSwitchover(
+                  Switchover.create(target, update.getTime() + timeout.toMillis())
+                      .withRequestTime(update.getTime())));
     }
   }
 
@@ -113,14 +115,17 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
     }
     return awaitsTargetLog(controls)
         ? segment.to() >= controls.getPrimary().getLogBoundary()
-        : request.targetLogTime() == 0 && segment.isIdle();
+        : request.targetLogTime() == 0
+            && segment.isIdle()
+            // A stalled capture repeats its last range, which may precede the request.
+            && segment.to() >= request.requestTime();
   }
 
   /** Describes what the pending {@code request} waits for before its drain; empty if nothing. */
   public static Optional<String> describePreparation(CatalogState state, Switchover request) {
     if (request.targetLogTime() == 0) {
       return Optional.of(
-          "capture at the %s site has not reported the tenant, which must not be paused or excluded there"
+          "capture at the %s site has not reported the tenant, which must not be paused or excluded there, nor the plugin disabled"
               .formatted(request.target()));
     }
     if (state.logEnd() < request.targetLogTime()) {

@@ -58,6 +58,17 @@ class SiteLogTest extends SiteLogTestBase {
   }
 
   @Test
+  void repeatedRangeOfAStalledTargetStartsNoDrain() throws IOException {
+    Segment lastRange = Segment.ofIdle(0, fixture.time.getAndAdd(10_000));
+    requestSwitchover();
+
+    shipSegment(Site.REMOTE, lastRange);
+    reportIdle(Site.SOURCE);
+
+    assertThat(sites.get(Site.SOURCE).getRole()).isEqualTo(SiteRole.PRIMARY);
+  }
+
+  @Test
   void targetStaysReadOnlyUntilItsCaptureHasPassedTheBoundary() throws IOException {
     startDrain();
     reportIdle(Site.REMOTE);
