@@ -26,6 +26,7 @@ import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
 import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableState;
 import org.apache.hadoop.hbase.coprocessor.CoreCoprocessor;
 import org.apache.hadoop.hbase.coprocessor.HasMasterServices;
 import org.apache.hadoop.hbase.coprocessor.MasterCoprocessor;
@@ -223,7 +224,35 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
       SnapshotDescription snapshot,
       TableDescriptor table)
       throws IOException {
-    runGuarded(() -> checkTable(table.getTableName()));
+    runGuarded(
+        () -> {
+          checkTable(table.getTableName());
+          MasterServices services = Objects.requireNonNull(master);
+          // HBase refuses the restore of any other table.
+          if (services
+              .getTableStateManager()
+              .isTableState(table.getTableName(), TableState.State.DISABLED)) {
+            StoreInventory.deleteTable(services.getConfiguration(), table.getTableName());
+          }
+        });
+  }
+
+  @Override
+  public void preTruncateRegionAction(
+      ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
+    try {
+      runGuarded(
+          () -> {
+            MasterServices services = Objects.requireNonNull(master);
+            for (ColumnFamilyDescriptor family :
+                services.getTableDescriptors().get(region.getTable()).getColumnFamilies()) {
+              new StoreInventory(services.getConfiguration(), region, family).markTruncation();
+            }
+          });
+    } catch (IOException e) {
+      LoggerFactory.getLogger(StandbyMasterObserver.class)
+          .warn("The truncation of region {} will look like a loss of files", region, e);
+    }
   }
 
   @Override
@@ -298,9 +327,11 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     } else if (fence != null && Fence.find(modified) == null) {
       // A client's new descriptor replaces every property. HBase stores this same object.
       modified.setConfiguration(Fence.PROPERTY, fence.format());
-      String timestamp = current.getConfigurationValue(Fence.STALE_TIMESTAMP_PROPERTY);
-      if (timestamp != null) {
-        modified.setConfiguration(Fence.STALE_TIMESTAMP_PROPERTY, timestamp);
+      for (String key : List.of(Fence.STALE_TIMESTAMP_PROPERTY, Fence.SPACE_LIMITS_PROPERTY)) {
+        String value = current.getConfigurationValue(key);
+        if (value != null) {
+          modified.setConfiguration(key, value);
+        }
       }
     }
   }

@@ -214,6 +214,20 @@ interface StandbyFileCases {
       admin.enableTable(name);
       assertThat(cluster.scrubTable("default", "inventory")).isEmpty();
 
+      admin.snapshot("inventory", name);
+      for (boolean isRestore : List.of(true, false)) {
+        table.put(new Put(MOB).addColumn(family.getName(), MOB, MOB));
+        admin.flush(name);
+        if (isRestore) {
+          admin.disableTable(name);
+          admin.restoreSnapshot("inventory", false);
+          admin.enableTable(name);
+        } else {
+          admin.truncateRegion(admin.getRegions(name).get(0).getRegionName());
+        }
+        assertThat(cluster.scrubTable("default", "inventory")).isEmpty();
+      }
+
       table.put(new Put(MOB).addColumn(family.getName(), MOB, MOB));
       admin.flush(name);
       getFileSystem().delete(findStoreFile(name), false);

@@ -279,6 +279,7 @@ class ThrottledCopyIT {
       replica.setTableEnabled("t", !isDisabled);
 
       replica.promote(null, 1);
+      admin.modifyNamespace(NamespaceDescriptor.create(namespace).build());
 
       assertThat(QuotasAndGrants.readQuotas(admin, namespace)).isEmpty();
       assertThat(NamespaceSettingsConverter.read(site.getConnection(), namespace))
