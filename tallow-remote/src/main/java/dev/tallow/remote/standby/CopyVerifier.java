@@ -274,8 +274,8 @@ final class CopyVerifier {
 
   /**
    * Whether the copy has advanced since a state in which it did not follow the log. A copy that was
-   * discarded is beyond that state too, so the fence's epoch, the load's cut or the log's end must
-   * show that the state is the older one. Without a watermark, the tables of a tenant that has
+   * discarded is beyond that state too, so the fence's epoch, the load's cut or the chains' end
+   * must show that the state is the older one. Without a watermark, the tables of a tenant that has
    * changed its primary may be a former primary's, which are no copy.
    */
   private boolean isAheadOfStoppedState(StandbyCluster.Holder holder, CatalogState state) {
@@ -293,7 +293,7 @@ final class CopyVerifier {
         && appliedTime > Math.max(standby.target(), standby.replica().mark())
         && (holder.epoch() > standby.epoch()
             || standby.phase() == Phase.BASELINING
-            || (standby.watermark() > 0 && appliedTime > state.logEnd()));
+            || (standby.watermark() > 0 && appliedTime > ReloadGuard.findStoredEnd(state)));
   }
 
   boolean isAhead(StandbyCluster.Holder holder, StandbyState standby, long logEnd) {

@@ -91,7 +91,7 @@ final class ReloadGuard {
   }
 
   /** Returns the last time whose writes a chain holds, even if only as a suspect cut. */
-  private static long findStoredEnd(CatalogState state) {
+  static long findStoredEnd(CatalogState state) {
     return Chains.listChains(Suspects.includeSuspectCuts(state)).stream()
         .mapToLong(chain -> chain.window().to())
         .max()

@@ -102,6 +102,16 @@ class ReloadGuardTest extends StandbyProtectionTestBase {
     assertCopyIsPromoted();
   }
 
+  /** A gap has stopped the standby, and extended the log past it, before the first comparison. */
+  @Test
+  void copyThatIsAheadOfAStoppedStandbyIsPromotedWithItsNewTables() throws Exception {
+    setStandby(Phase.NEEDS_BASELINE, syncPoint, syncPoint);
+    appendGap(Gap.Cause.REPOSITORY_LOSS, advanceStandby());
+    StandbyControl.requestPromotion(fixture.catalog);
+
+    assertCopyIsPromoted();
+  }
+
   @Test
   void releaseDoesNotLetAnEarlierCutReplaceTheCopy() throws Exception {
     advanceStandby();
