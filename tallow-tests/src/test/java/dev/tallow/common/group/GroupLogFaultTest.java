@@ -252,7 +252,7 @@ class GroupLogFaultTest extends GroupLogFixture {
   }
 
   /** Repeats {@code task}, which must fail until the timeout for unreadable objects has passed. */
-  private void runAfterTimeout(Task task) throws Exception {
+  private void runAfterTimeout(Task task) throws IOException, InterruptedException {
     while (time.get() < FailureTimer.TIMEOUT.toMillis()) {
       assertThatThrownBy(task::run).isInstanceOf(IOException.class);
       time.addAndGet(FailureTimer.MAX_STEP.toMillis());
@@ -270,6 +270,19 @@ class GroupLogFaultTest extends GroupLogFixture {
     assertThat(second.catalog.refreshAttachments(ACME).tails()).isEmpty();
     assertThatThrownBy(() -> second.collectLog(first)).isInstanceOf(CorruptObjectException.class);
     assertThat(listPacks()).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "nothing fences the writer of a log that counts as lost",
+      withExceptions = AssertionError.class)
+  void pausedWriterConfirmsNoFrameOfATailThatItsCatalogHasLeft() throws Exception {
+    first.commitRound(10);
+    runWithoutDirectory("groups", () -> runAfterTimeout(() -> second.folder.detachTenant(ACME)));
+
+    FrameReceipt receipt = first.commitFrame(ACME, createFrame(ACME, 20));
+
+    assertThat(receipt.status()).isNotEqualTo(FrameReceipt.Status.DURABLE);
   }
 
   @Test

@@ -2,15 +2,18 @@ package dev.tallow.common.group;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
+import dev.tallow.common.model.Segment;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** One object of the live log is lost before its fold, and its writer has died. */
+/** One object of the live log is lost, and its writer has died. */
 class LostObjectTest extends GroupLogFixture {
   @BeforeEach
   void commitFrames() throws IOException {
@@ -57,6 +60,18 @@ class LostObjectTest extends GroupLogFixture {
     new Server("collector").collectLog(first);
 
     assertThat(PackStore.listNames(store, packs)).containsExactly("active");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a folded segment has no second object",
+      withExceptions = FileNotFoundException.class)
+  void cellsSurviveAMissingPartOfAFoldedSegment() throws IOException {
+    second.folder.foldTenant(ACME);
+    List<Segment> segments = second.catalog.refreshState(ACME).segments();
+    store.delete("tenants/" + ACME + "/" + Iterables.getLast(segments).parts().get(0).name());
+
+    assertFramesSurvive();
   }
 
   private void deleteCommit(int index) throws IOException {
