@@ -8,5 +8,7 @@
   - `BoundedCalls` runs samples and drains on other threads. A handler waits 4 s, and further calls are refused until the overdue one ends. The error is no `DoNotRetryIOException`, so agents of any release take it for silence and sample from storage.
   - `WriteBacklog` stores the flag on its own thread. DDL, openings, rolls and loads still wait for it. A loss during a put waits 1 s, and is then synced to the WAL.
   - A put that overrides `hbase.wal.hsync` is synced to disk until its tenant's marker is durable.
+  - The same class bounds a refused write's read of the fences, a region's first requests while its opening's changes are logged, and the recording of dead servers' WALs.
+- **Left.** At the remote site, a region's first write reads its fence from the master, with the timeouts of HBase's client.
 - **Cost.** The plugin reads one more private field of HBase.
-- **Tests.** `SampleServiceTest`, `WalTrackerTest` and `WriteBacklogTest`.
+- **Tests.** `SampleServiceTest`, `WalTrackerTest`, `WriteBacklogTest`, `UnreadableFencesTest` and `UnrecordedRegionTest`.

@@ -6,6 +6,7 @@ import dev.tallow.plugin.VersionLimitObserver;
 import java.util.List;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
+import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.CheckAndMutateResult;
 import org.apache.hadoop.hbase.client.Get;
@@ -23,7 +24,7 @@ abstract class ReadHooks extends VersionLimitObserver {
   }
 
   /** Logs what the region's opening has uncovered, unless that is done. */
-  abstract void completeRecovery();
+  abstract void completeRecovery() throws RegionTooBusyException;
 
   abstract RecentLoads getRecentLoads();
 
@@ -40,7 +41,7 @@ abstract class ReadHooks extends VersionLimitObserver {
   @Override
   public void preGetOp(
       ObserverContext<RegionCoprocessorEnvironment> context, Get get, List<Cell> result)
-      throws DoNotRetryIOException {
+      throws DoNotRetryIOException, RegionTooBusyException {
     RegionFence.checkRead(region, get);
     completeRecovery();
     Hook.runGuarded(() -> FlushProbe.answerRequest(context, get, result), cause -> {});
@@ -49,7 +50,7 @@ abstract class ReadHooks extends VersionLimitObserver {
 
   @Override
   public void preScannerOpen(ObserverContext<RegionCoprocessorEnvironment> context, Scan scan)
-      throws DoNotRetryIOException {
+      throws DoNotRetryIOException, RegionTooBusyException {
     RegionFence.checkRead(region, scan);
     Hook.runGuarded(() -> ExpiredCellFilter.addIfRequested(scan), cause -> {});
     Hook.runGuarded(() -> hideDiscards(scan), cause -> {});

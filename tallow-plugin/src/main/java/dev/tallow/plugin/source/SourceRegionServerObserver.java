@@ -7,6 +7,7 @@ import dev.tallow.plugin.RegionReplicaEndpoint;
 import dev.tallow.plugin.SplitOutputWriter;
 import dev.tallow.plugin.WalSplitMode;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +30,10 @@ import org.jspecify.annotations.Nullable;
 public final class SourceRegionServerObserver
     implements RegionServerCoprocessor, RegionServerObserver {
   private static final long START_RETRY_MILLIS = 200;
+
+  /** Exceeds the wait for a lease recovery. A timeout loses only evidence, as any failure does. */
+  private final BoundedCalls splitPreparations =
+      new BoundedCalls("the recording of dead servers' WALs", Duration.ofSeconds(30));
 
   private volatile @Nullable RecoveredWals recoveredWals;
   private volatile @Nullable RegionServerServices services;
@@ -75,7 +80,14 @@ public final class SourceRegionServerObserver
   public void preExecuteProcedures(ObserverContext<RegionServerCoprocessorEnvironment> context) {
     RecoveredWals wals = recoveredWals;
     if (wals != null) {
-      Hook.runGuarded(wals::recordLengthsBeforeSplit, cause -> {});
+      Hook.runGuarded(
+          () ->
+              splitPreparations.runCall(
+                  () -> {
+                    wals.recordLengthsBeforeSplit();
+                    return true;
+                  }),
+          cause -> {});
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.source.ServerRecords.LoadIntent;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -10,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
@@ -63,6 +65,9 @@ final class StoreFileChanges {
   private long loadedFileSequenceId;
 
   private volatile @Nullable Hook recovery;
+  private final BoundedCalls recoveryCalls =
+      new BoundedCalls(
+          "the logging of what the region's opening has uncovered", Duration.ofSeconds(4));
 
   StoreFileChanges(
       HRegion region, RegionServerServices services, Supplier<ServerRecorder> recorder) {
@@ -97,6 +102,17 @@ final class StoreFileChanges {
     } else if (recovery != null && !region.isClosing() && !services.isStopped()) {
       CompletableFuture.delayedExecutor(ONLINE_POLL_INTERVAL_MS, TimeUnit.MILLISECONDS)
           .execute(this::completeRecoveryWhenOnline);
+    }
+  }
+
+  /** As {@link #completeRecovery}, which needs the NameNode, for a client's RPC handler. */
+  void waitForRecovery() throws RegionTooBusyException {
+    if (recovery != null) {
+      try {
+        recoveryCalls.runCall(Executors.callable(this::completeRecovery));
+      } catch (IOException e) {
+        throw new RegionTooBusyException("Tallow: " + e.getMessage());
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.RunningWrite;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -30,6 +31,8 @@ final class WriteFences {
   private final BooleanSupplier killSwitch;
   private final Map<Object, Admission> admissions = new ConcurrentHashMap<>();
 
+  private final BoundedCalls writersReads =
+      new BoundedCalls("a read of the fences", Duration.ofSeconds(2));
   private final AtomicLong readCount = new AtomicLong();
   private long appliedReadNumber;
   private volatile boolean needsFirstRead = true;
@@ -119,7 +122,7 @@ final class WriteFences {
 
   void tryReadFences() {
     try {
-      readFences();
+      readFencesWithinTimeout();
     } catch (IOException | RuntimeException | Error e) {
       LOG.warn("Tallow cannot read its fences and keeps the previous ones", e);
     }
@@ -131,13 +134,22 @@ final class WriteFences {
    */
   private void requireFirstRead() throws RegionTooBusyException {
     try {
-      readFences();
+      readFencesWithinTimeout();
     } catch (AccessControlException | RuntimeException | Error e) {
       LOG.warn("Tallow cannot read its fences and admits writes until it can", e);
       needsFirstRead = false;
     } catch (IOException e) {
       throw new RegionTooBusyException("Tallow has not read its fences yet: " + e);
     }
+  }
+
+  /** The writes of one fenced tenant must not occupy all RPC handlers during a NameNode's pause. */
+  private void readFencesWithinTimeout() throws IOException {
+    writersReads.runCall(
+        () -> {
+          readFences();
+          return true;
+        });
   }
 
   private void readFences() throws IOException {

@@ -8,6 +8,7 @@ import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.PleaseHoldException;
@@ -16,6 +17,7 @@ import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.security.AccessControlException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A drain's proof must hold for a server that starts later, and during a NameNode's outage. */
@@ -24,12 +26,14 @@ class UnreadableFencesTest {
   private WriteFences newServer;
   private MasterServices master;
   private IOException listingFailure;
+  private CompletableFuture<Void> listing = CompletableFuture.completedFuture(null);
 
   @BeforeEach
   void fenceNamespace(@TempDir Path directory) throws IOException {
     Configuration configuration =
         InterceptedFileSystem.createConfiguration(
             path -> {
+              listing.join();
               if (listingFailure != null) {
                 throw listingFailure;
               }
@@ -71,6 +75,19 @@ class UnreadableFencesTest {
     newServer.beginWrite("write", "other");
     assertThatThrownBy(() -> newServer.beginWrite("write", "acme"))
         .hasMessageContaining("is fenced");
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void fencedWritesDoNotWaitForAPausedNameNode() throws IOException {
+    newServer.listDrainedNamespaces();
+    listing = new CompletableFuture<>();
+
+    for (int count = 0; count < 100; count++) {
+      assertThatThrownBy(() -> newServer.beginWrite("write", "acme"))
+          .hasMessageContaining("is fenced");
+    }
+    listing.complete(null);
   }
 
   @Test

@@ -1,6 +1,8 @@
 package dev.tallow.plugin.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
@@ -8,11 +10,14 @@ import dev.tallow.plugin.PluginSettings;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.RegionServerServices;
 import org.apache.hadoop.hbase.wal.WAL;
@@ -70,6 +75,26 @@ class UnrecordedRegionTest {
     assertThat(takeSample().losses()).hasSameSizeAs(sample.losses());
   }
 
+  @Test
+  void readIsRetriedWhileTheOpeningsRecoveryWaitsForTheSpool() throws IOException {
+    Configuration configuration = createConfiguration();
+    openRegion(configuration);
+    ServerRecorder.getInstance(services).addFailedPurge(region.getRegionInfo());
+    RegionHooks hooks = new RegionHooks(region, services);
+    hooks.postOpen(null);
+    String spool = configuration.get(PluginSettings.SPOOL_KEY);
+    configuration.set(PluginSettings.SPOOL_KEY, "unavailable:/spool");
+
+    assertThatThrownBy(() -> hooks.preScannerOpen(null, new Scan()))
+        .isInstanceOf(RegionTooBusyException.class);
+
+    configuration.set(PluginSettings.SPOOL_KEY, spool);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .untilAsserted(() -> hooks.preScannerOpen(null, new Scan()));
+  }
+
   private Configuration createConfiguration() {
     Configuration configuration = LocalRegions.createConfiguration(directory);
     configuration.set(PluginSettings.SPOOL_KEY, directory.resolve("spool").toUri().toString());
@@ -96,6 +121,7 @@ class UnrecordedRegionTest {
                   case "getConfiguration" -> configuration;
                   case "getServerName" -> ServerName.valueOf(LocalRegions.SERVER_NAME);
                   case "getRegions" -> List.of();
+                  case "getRegion" -> null;
                   case "isAborted", "isStopped" -> false;
                   case "hashCode" -> System.identityHashCode(proxy);
                   default -> throw new UnsupportedOperationException(method.getName());
