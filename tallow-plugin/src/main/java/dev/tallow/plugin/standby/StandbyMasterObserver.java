@@ -176,7 +176,15 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
   public void preTruncateRegion(
       ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
     try {
-      runGuarded(() -> checkTable(region.getTable()));
+      runGuarded(
+          () -> {
+            checkTable(region.getTable());
+            MasterServices services = Objects.requireNonNull(master);
+            for (ColumnFamilyDescriptor family :
+                services.getTableDescriptors().get(region.getTable()).getColumnFamilies()) {
+              new StoreInventory(services.getConfiguration(), region, family).markTruncation();
+            }
+          });
     } catch (IOException e) {
       RunningDdl.<RuntimeException>refuseUndeclared(e);
     }
@@ -235,24 +243,6 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
             StoreInventory.deleteTable(services.getConfiguration(), table.getTableName());
           }
         });
-  }
-
-  @Override
-  public void preTruncateRegionAction(
-      ObserverContext<MasterCoprocessorEnvironment> context, RegionInfo region) {
-    try {
-      runGuarded(
-          () -> {
-            MasterServices services = Objects.requireNonNull(master);
-            for (ColumnFamilyDescriptor family :
-                services.getTableDescriptors().get(region.getTable()).getColumnFamilies()) {
-              new StoreInventory(services.getConfiguration(), region, family).markTruncation();
-            }
-          });
-    } catch (IOException e) {
-      LoggerFactory.getLogger(StandbyMasterObserver.class)
-          .warn("The truncation of region {} will look like a loss of files", region, e);
-    }
   }
 
   @Override
