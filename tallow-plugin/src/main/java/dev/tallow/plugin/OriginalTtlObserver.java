@@ -1,5 +1,6 @@
 package dev.tallow.plugin;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.hbase.ArrayBackedTag;
@@ -30,7 +31,8 @@ public interface OriginalTtlObserver extends RegionObserver {
   default List<Pair<Cell, Cell>> postIncrementBeforeWAL(
       ObserverContext<RegionCoprocessorEnvironment> context,
       Mutation mutation,
-      List<Pair<Cell, Cell>> cellPairs) {
+      List<Pair<Cell, Cell>> cellPairs)
+      throws IOException {
     return restoreTtls(mutation, cellPairs);
   }
 
@@ -38,7 +40,8 @@ public interface OriginalTtlObserver extends RegionObserver {
   default List<Pair<Cell, Cell>> postAppendBeforeWAL(
       ObserverContext<RegionCoprocessorEnvironment> context,
       Mutation mutation,
-      List<Pair<Cell, Cell>> cellPairs) {
+      List<Pair<Cell, Cell>> cellPairs)
+      throws IOException {
     return restoreTtls(mutation, cellPairs);
   }
 

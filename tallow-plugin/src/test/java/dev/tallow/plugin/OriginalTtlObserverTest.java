@@ -20,7 +20,7 @@ class OriginalTtlObserverTest {
 
   @ParameterizedTest
   @ValueSource(longs = {60_000, Long.MAX_VALUE})
-  void incrementIsSerializedAsIfItsCellHadNeverMoved(long originalTtl) {
+  void incrementIsSerializedAsIfItsCellHadNeverMoved(long originalTtl) throws Exception {
     KeyValue moved =
         createCell(
             new ArrayBackedTag(

@@ -8,16 +8,20 @@ import dev.tallow.plugin.source.RegionRoles;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.RegionTooBusyException;
 import org.apache.hadoop.hbase.Server;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.util.Pair;
 import org.jspecify.annotations.Nullable;
 
 /** One open region's copy of its namespace's {@link Fence}, and the writes that have passed it. */
@@ -78,6 +82,26 @@ final class RegionGate {
       }
     }
     return fence;
+  }
+
+  /**
+   * Passes the results of an increment or append to the guard. HBase gives each the successor of
+   * its column's timestamp if that is ahead of the clock, and leaves the request's cells unchanged.
+   *
+   * @param changes the pairs of a column's old and new cell
+   */
+  void checkComputedCells(
+      RegionCoprocessorEnvironment region, byte[] row, List<Pair<Cell, Cell>> changes)
+      throws IOException {
+    getFence(region);
+    StaleTombstoneGuard guard = tombstoneGuard;
+    if (guard != null) {
+      Put results = new Put(row);
+      for (Pair<Cell, Cell> change : changes) {
+        results.add(change.getSecond());
+      }
+      guard.checkMutation(results);
+    }
   }
 
   /** Does not wait for the master, so it is true until the fence has been read. */

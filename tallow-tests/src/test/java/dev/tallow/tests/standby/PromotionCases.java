@@ -36,11 +36,15 @@ import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Append;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
 import org.apache.hadoop.hbase.client.Delete;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.Result;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.regionserver.DefaultStoreEngine;
@@ -89,6 +93,30 @@ interface PromotionCases {
     writePuts(tenant, 7, "r4");
     assertThat(tenant.scanStandby())
         .containsExactly("r1/d:q/5=v", "r2/d:q/5=v", "r3/d:q/5=v", "r4/d:q/7=v");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"increment", "append"})
+  default void staleTombstoneAheadOfTheClockMasksNoComputedCell(String kind) throws Exception {
+    long timestamp = 1_000 * System.currentTimeMillis();
+    ScriptedTenant tenant = createTenant("computed_" + kind);
+    tenant.logValue("r2", "d:q", timestamp, Bytes.toBytes(100L));
+    tenant.logCell(DELETE_VERSION, "r2", "d:q", timestamp + 1);
+    tenant.logPurge();
+    promoteCopy(tenant);
+
+    byte[] row = Bytes.toBytes("r2");
+    byte[] family = Bytes.toBytes("d");
+    byte[] qualifier = Bytes.toBytes("q");
+    try (Table table = getRemoteConnection().getTable(tenant.getTableName())) {
+      Result written =
+          kind.equals("append")
+              ? table.append(new Append(row).addColumn(family, qualifier, row))
+              : table.increment(new Increment(row).addColumn(family, qualifier, 1));
+
+      assertThat(written.rawCells()[0].getTimestamp()).isEqualTo(timestamp + 1);
+      assertThat(table.get(new Get(row)).value()).isEqualTo(written.value());
+    }
   }
 
   @Test
