@@ -22,6 +22,7 @@ Only the last was built; the others were rejected by reading HBase's source.
 | problem | solution |
 | --- | --- |
 | A minor compaction of some inherited files would drop a stale tombstone and leave its put in another. | The selection is extended to all of them. |
+| After an alter that sets a TTL, HBase deletes an expired file without a compaction. A later raise uncovered the cells that it had hidden. | An inherited file reports no greatest timestamp. FIFO compaction therefore never deletes one. |
 | A get would skip to the end of a file whose cells were all overwritten. HBase's fake keys cannot stop it: a wildcard scan would seek to the key at which it already is. | After 32 cells the scanner stops at a discard marker without a scope, which all readers ignore. |
 | `createFirstOnRowCol(cell)` has no family, so the first version sought backwards and never ended. | A key with the family. |
 | The attributes would reach a later standby through the log, and hide its live versions. | Every descriptor that is made from a backup lacks them. |

@@ -108,16 +108,22 @@ public record HBaseCloneCluster(HBaseStandby standby) implements CloneCluster {
       }
     }
     purgesIds.removeAll(new SnapshotDirectory(site).listNames(StandbySnapshot.NAME_PREFIX));
+    removeTableOwners(purgesIds);
+    removeSnapshotOwners(purgesIds);
+    // A snapshot may have been cloned and deleted since the first listing.
+    removeTableOwners(purgesIds);
+    for (String id : purgesIds) {
+      AppliedPurge.deleteAll(site.getConnection(), ClonedTable.getPurgesName(id));
+    }
+  }
+
+  private void removeTableOwners(Set<String> purgesIds) throws IOException {
     if (!purgesIds.isEmpty()) {
-      try (Admin admin = site.getConnection().getAdmin()) {
+      try (Admin admin = standby.getSite().getConnection().getAdmin()) {
         admin.listTableDescriptors().stream()
             .flatMap(table -> ClonedTable.find(table).stream())
             .forEach(clone -> purgesIds.remove(clone.purgesId()));
       }
-    }
-    removeSnapshotOwners(purgesIds);
-    for (String id : purgesIds) {
-      AppliedPurge.deleteAll(site.getConnection(), ClonedTable.getPurgesName(id));
     }
   }
 

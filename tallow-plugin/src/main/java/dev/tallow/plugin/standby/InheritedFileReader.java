@@ -202,6 +202,12 @@ public final class InheritedFileReader extends FamilyTombstoneReader {
     return original.midKey();
   }
 
+  /** HBase deletes an expired file without a compaction, but the other inherited files need it. */
+  @Override
+  public long getMaxTimestamp() {
+    return isInherited() ? Long.MAX_VALUE : super.getMaxTimestamp();
+  }
+
   @Override
   public long getEntries() {
     return original.getEntries();

@@ -214,6 +214,27 @@ class InheritedFileReaderTest {
   }
 
   @Test
+  void temporaryTtlDeletesNoFileThatHidesAnExtraCell() throws IOException {
+    var family = ColumnFamilyDescriptorBuilder.newBuilder(FAMILY);
+    HRegion standby = createRegion("standby", family);
+    standby.put(new Put(FAMILY).addColumn(FAMILY, FAMILY, 1, FAMILY));
+    standby.put(new Put(RandomRequests.formatRow(0)).addColumn(FAMILY, FAMILY, FAMILY));
+    standby.flush(true);
+    standby.delete(addPosition(new Delete(FAMILY).addFamily(FAMILY, 2), PURGE_TIME));
+    standby.flush(true);
+    // HBase keeps the newest file in any case.
+    standby.put(new Put(RandomRequests.formatRow(1)).addColumn(FAMILY, FAMILY, FAMILY));
+    standby.flush(true);
+
+    HRegion clone = alterFamily(createClone(standby), family.setTimeToLive(3_600));
+    // The selection deletes the expired files.
+    clone.getStore(FAMILY).requestCompaction();
+    clone = alterFamily(clone, family.setTimeToLive(Integer.MAX_VALUE));
+
+    assertThat(clone.get(new Get(FAMILY)).isEmpty()).isTrue();
+  }
+
+  @Test
   void readFailsWhileThePurgesAreUnavailable() throws Exception {
     CountDownLatch isAvailable = new CountDownLatch(1);
     purgeReader =
