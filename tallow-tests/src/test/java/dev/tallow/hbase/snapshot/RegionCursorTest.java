@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.github.luben.zstd.ZstdDictTrainer;
 import com.google.common.io.Closer;
+import dev.tallow.common.model.CellCursor;
+import dev.tallow.common.model.CellType;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.plugin.discard.DiscardMarkers;
+import dev.tallow.plugin.discard.DiscardScope;
 import dev.tallow.tests.plugin.LocalFiles;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.File;
@@ -151,6 +155,33 @@ class RegionCursorTest {
     Path tableDirectory = region.getRegionFileSystem().getTableDir();
     region.getFilesystem().delete(new Path(tableDirectory, ".tabledesc"), true);
     assertThatThrownBy(readLoad::call).isInstanceOf(CorruptObjectException.class);
+  }
+
+  /** A file that was flushed under FIFO compaction has a marker at the timestamp of a live put. */
+  @Test
+  void loadOmitsAMarkerThatNamesAnotherSequenceId() throws IOException {
+    byte[] value =
+        Bytes.add(
+            DiscardMarkers.encodeScopes(List.of(new DiscardScope(DiscardScope.Kind.OLDER, 2))),
+            new byte[] {Byte.MAX_VALUE},
+            Bytes.toBytes(1_000L));
+    List<KeyValue> cells =
+        List.of(
+            new KeyValue(FAMILY, FAMILY, FAMILY, 1, KeyValue.Type.Delete, value),
+            new KeyValue(FAMILY, FAMILY, FAMILY, 1, FAMILY));
+    Path file =
+        region.bulkLoadHFiles(List.of(writeFile("copy", cells)), true, null).get(FAMILY).get(0);
+
+    try (CellCursor load =
+        LoadedCells.openCursor(
+            region.getReadOnlyConfiguration(),
+            region.getFilesystem(),
+            region.getRegionInfo().getTable(),
+            region.getRegionInfo().getEncodedName(),
+            List.of("f/" + file.getName()))) {
+      assertThat(load.next().type()).isEqualTo(CellType.PUT);
+      assertThat(load.next()).isNull();
+    }
   }
 
   private Pair<byte[], String> writeFile(String name, List<KeyValue> cells) throws IOException {

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What discard markers mean to other readers, and what they cost a store. */
 class DiscardMarkersTest extends LoggedRegionFixture {
@@ -160,8 +161,7 @@ class DiscardMarkersTest extends LoggedRegionFixture {
     assertThat(LocalFiles.scanCells(region, new Scan().setRaw(true))).isEqualTo(expected);
   }
 
-  @Test
-  void fileOfAFifoStoreCanStillExpire() throws IOException {
+  private void overwritePutUnderFifoCompaction() throws IOException {
     openRegion(
         ColumnFamilyDescriptorBuilder.newBuilder(KEY)
             .setTimeToLive(30 * 86_400)
@@ -171,6 +171,24 @@ class DiscardMarkersTest extends LoggedRegionFixture {
     writePut(KEY, 1, NO_TTL);
     region.flush(true);
     writePut(KEY, 1, DAY_MILLIS);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under FIFO compaction, a stored marker has the timestamp of a live put",
+      withExceptions = AssertionError.class)
+  void markerOfAFifoStoreHidesNoLivePutFromAReaderWithoutThePlugin() throws IOException {
+    overwritePutUnderFifoCompaction();
+    region.flush(true);
+
+    removeHooks();
+
+    assertThat(LocalFiles.scanCells(region, new Scan())).hasSize(1);
+  }
+
+  @Test
+  void fileOfAFifoStoreCanStillExpire() throws IOException {
+    overwritePutUnderFifoCompaction();
     region.close();
     reopenRegion();
     assertThat(assertRestoreAfterDays(2, log.listCells())).isEmpty();
