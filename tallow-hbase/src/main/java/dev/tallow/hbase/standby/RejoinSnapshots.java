@@ -1,5 +1,6 @@
 package dev.tallow.hbase.standby;
 
+import com.google.common.base.Throwables;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.hbase.HBaseSite;
@@ -15,6 +16,7 @@ import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
+import org.apache.hadoop.hbase.snapshot.HBaseSnapshotException;
 
 /** Keeps a fenced site's tables, which a rejoin replaces, as snapshots. They copy no data. */
 public record RejoinSnapshots(HBaseSite site, TenantId tenant, PrimaryRecord record) {
@@ -60,11 +62,35 @@ public record RejoinSnapshots(HBaseSite site, TenantId tenant, PrimaryRecord rec
                     ? UUID.nameUUIDFromBytes(table.getName())
                     : tenant.name() + "." + table.getQualifierAsString());
         if (!taken.contains(name)) {
-          admin.snapshot(name, table, Map.of("TTL", -1L));
+          takeSnapshot(admin, name, table);
           return true;
         }
       }
       return false;
+    }
+  }
+
+  /**
+   * An open region lists a store file that its file system has lost, which fails the snapshot. That
+   * of a disabled table has the files that exist.
+   */
+  private static void takeSnapshot(Admin admin, String name, TableName table) throws IOException {
+    Map<String, Object> properties = Map.of("TTL", -1L);
+    try {
+      admin.snapshot(name, table, properties);
+    } catch (HBaseSnapshotException e) {
+      // The master sends the cause only as text.
+      String trace = Throwables.getStackTraceAsString(e);
+      if (!(trace.contains("CorruptedSnapshotException") || trace.contains("FileNotFoundException"))
+          || !admin.isTableEnabled(table)) {
+        throw e;
+      }
+      admin.disableTable(table);
+      try {
+        admin.snapshot(name, table, properties);
+      } finally {
+        admin.enableTable(table);
+      }
     }
   }
 }
