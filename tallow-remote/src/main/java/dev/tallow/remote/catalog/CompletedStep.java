@@ -2,6 +2,7 @@ package dev.tallow.remote.catalog;
 
 import dev.tallow.remote.catalog.StandbyState.Tombstones;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -18,15 +19,17 @@ import java.util.List;
  */
 public record CompletedStep(
     long epoch, long from, long to, Tombstones tombstones, long indexedFrom) {
-  private static final int FIELD_COUNT = 6;
+  private static final int FIELD_COUNT = 7;
 
   public static CompletedStep parse(byte[] content) {
-    ByteBuffer input = ByteBuffer.wrap(content);
+    // A record from before format 6 lacks the last field.
+    ByteBuffer input = ByteBuffer.wrap(Arrays.copyOf(content, FIELD_COUNT * Long.BYTES));
     return new CompletedStep(
         input.getLong(),
         input.getLong(),
         input.getLong(),
-        new Tombstones(input.getLong(), input.getLong()),
+        new Tombstones(
+            input.getLong(), input.getLong(), input.getLong((FIELD_COUNT - 1) * Long.BYTES)),
         input.getLong());
   }
 
@@ -38,6 +41,7 @@ public record CompletedStep(
         .putLong(tombstones.maxTimestamp())
         .putLong(tombstones.maxStaleTimestamp())
         .putLong(indexedFrom)
+        .putLong(tombstones.maxClockTimestamp())
         .array();
   }
 

@@ -248,14 +248,24 @@ public record StandbyState(
    *
    * @param maxStaleTimestamp bounds the tombstones that the source may not have: those that it has
    *     purged, and those that the applier added to remove a discarded version
+   * @param maxClockTimestamp bounds the cells of any type that a RegionServer stamped with a clock
+   *     ahead of its master's; zero without any, and before format 6
    */
-  public record Tombstones(long maxTimestamp, long maxStaleTimestamp) {
+  public record Tombstones(
+      long maxTimestamp,
+      long maxStaleTimestamp,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) long maxClockTimestamp) {
     public static final Tombstones NONE = new Tombstones(-1, -1);
+
+    public Tombstones(long maxTimestamp, long maxStaleTimestamp) {
+      this(maxTimestamp, maxStaleTimestamp, 0);
+    }
 
     public Tombstones merge(Tombstones other) {
       return new Tombstones(
           Math.max(maxTimestamp, other.maxTimestamp),
-          Math.max(maxStaleTimestamp, other.maxStaleTimestamp));
+          Math.max(maxStaleTimestamp, other.maxStaleTimestamp),
+          Math.max(maxClockTimestamp, other.maxClockTimestamp));
     }
 
     /** Bounds every tombstone, stale or not. */
@@ -265,7 +275,7 @@ public record StandbyState(
 
     /** Returns the bounds after the source may have purged any of the tombstones. */
     public Tombstones markStale() {
-      return new Tombstones(getMaxStoredTimestamp(), getMaxStoredTimestamp());
+      return new Tombstones(getMaxStoredTimestamp(), getMaxStoredTimestamp(), maxClockTimestamp);
     }
   }
 

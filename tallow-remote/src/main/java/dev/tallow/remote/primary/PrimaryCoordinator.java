@@ -14,6 +14,7 @@ import dev.tallow.remote.catalog.CatalogUpdate;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.UnsentLogs;
+import dev.tallow.remote.standby.ClockLead;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -282,7 +283,8 @@ public record PrimaryCoordinator(
         .isPresent()) {
       return Outcome.ofWait("the standby's capture has not reported since the drain began");
     }
-    if (standby.state().clockTime() <= barrier.getAsLong()) {
+    if (standby.state().clockTime()
+        <= ClockLead.computeMaxTimestamp(state.standby(), barrier.getAsLong())) {
       return Outcome.ofWait(
           "the standby's clock is behind the timestamps of the primary's deletes");
     }

@@ -13,6 +13,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.CatalogUpdate;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.standby.ClockLead;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.security.SecureRandom;
@@ -134,6 +135,10 @@ public final class Promotions {
   static PrimaryCoordinator.Outcome forceRequest(
       PrimaryCoordinator coordinator, CatalogState state, Switchover request) throws IOException {
     Site target = request.target();
+    if (request.copy() != null && awaitsClock(coordinator, state, target, request.copy())) {
+      return PrimaryCoordinator.Outcome.ofWait(
+          "the standby's clock is behind the primary's timestamps");
+    }
     if (request.copy() != null || !isStandby(state.controls().getPrimary(), target)) {
       coordinator.promoteSite(target, state.controls().getPrimary());
       return PrimaryCoordinator.Outcome.PROGRESSED;
@@ -158,6 +163,20 @@ public final class Promotions {
     return state.standby().error() == null
         ? PrimaryCoordinator.Outcome.ofWait("the standby is applying its last log")
         : coordinator.runOnce();
+  }
+
+  private static boolean awaitsClock(
+      PrimaryCoordinator coordinator, CatalogState state, Site target, Switchover.Copy copy)
+      throws IOException {
+    return isStandby(state.controls().getPrimary(), target)
+        && ClockLead.delaysPromotion(
+            state.standby(),
+            copy.syncPoint(),
+            coordinator
+                .sites()
+                .apply(target)
+                .readState(coordinator.catalog().getTenant())
+                .clockTime());
   }
 
   /** Only servers can drain the remote site, so no other route is left once their calls fail. */

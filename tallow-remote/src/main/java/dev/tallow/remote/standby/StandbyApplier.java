@@ -390,7 +390,11 @@ public final class StandbyApplier implements Closeable {
           });
     }
     Drain drain = standby.drain();
-    return drain == null || drain.hasEnded()
+    // A tenant with a record may move to either site, so its term waits for that site's clocks.
+    boolean awaitsClock =
+        state.controls().primary() == null
+            && ClockLead.delaysPromotion(standby, cut, context.clock().millis());
+    return (drain == null || drain.hasEnded()) && !awaitsClock
         ? Optional.of(() -> promoteCopy(standby, cut))
         : Optional.empty();
   }

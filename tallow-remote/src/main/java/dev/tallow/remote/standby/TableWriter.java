@@ -25,12 +25,14 @@ final class TableWriter {
   private final TableSchema schema;
   private long maxTimestamp;
   private long maxStaleTimestamp;
+  private long maxClockTimestamp;
 
   TableWriter(StandbyReplica replica, TableSchema schema, StandbyState.Tombstones tombstones) {
     this.replica = replica;
     this.schema = schema;
     this.maxTimestamp = tombstones.maxTimestamp();
     this.maxStaleTimestamp = tombstones.maxStaleTimestamp();
+    this.maxClockTimestamp = tombstones.maxClockTimestamp();
   }
 
   TableSchema getSchema() {
@@ -38,7 +40,7 @@ final class TableWriter {
   }
 
   StandbyState.Tombstones getTombstones() {
-    return new StandbyState.Tombstones(maxTimestamp, maxStaleTimestamp);
+    return new StandbyState.Tombstones(maxTimestamp, maxStaleTimestamp, maxClockTimestamp);
   }
 
   /** Accounts for the tombstones among {@code cells}, which the source has too. */
@@ -48,6 +50,9 @@ final class TableWriter {
 
   /** As {@link #trackTombstones}, and returns {@code cell}. */
   Cell trackTombstone(Cell cell) {
+    if (ClockLead.isStampedAhead(cell)) {
+      maxClockTimestamp = Math.max(maxClockTimestamp, cell.timestamp());
+    }
     if (TombstoneIndex.isTombstone(cell)) {
       maxTimestamp = Math.max(maxTimestamp, cell.timestamp());
     }

@@ -14,6 +14,7 @@ import dev.tallow.remote.receive.FrameReceiver;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -24,7 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The steps that a tail records, as every server reads them. */
 class CompletedStepTest {
-  private static final StandbyState.Tombstones TOMBSTONES = new StandbyState.Tombstones(7, 3);
+  private static final StandbyState.Tombstones TOMBSTONES = new StandbyState.Tombstones(7, 3, 9);
 
   private RepositoryFixture fixture;
   private FrameReceiver receiver;
@@ -178,5 +179,13 @@ class CompletedStepTest {
     sendFrame(false);
 
     assertThat(readSyncPoint()).isEqualTo(idleEnd);
+  }
+
+  @Test
+  void recordWithoutAClockTimestampIsRead() {
+    byte[] content = new CompletedStep(1, 2, 3, TOMBSTONES, 4).encode();
+
+    assertThat(CompletedStep.parse(Arrays.copyOf(content, 6 * Long.BYTES)))
+        .isEqualTo(new CompletedStep(1, 2, 3, new StandbyState.Tombstones(7, 3), 4));
   }
 }

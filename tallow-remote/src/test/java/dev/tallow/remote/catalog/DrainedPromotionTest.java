@@ -219,6 +219,19 @@ class DrainedPromotionTest {
     assertThat(UndoneChanges.findLastCut(fixture.storage, fixture.catalog, failover)).hasValue(cut);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {40_000, 3_600_000})
+  void promotionWaitsAtMostAMinuteForTheSourcesClock(long leadMillis) throws Exception {
+    long cut = fixture.time.addAndGet(10_000) + leadMillis;
+    fixture.catalog.appendSegments(List.of(Segment.ofIdle(syncPoint, cut)), 0);
+    StandbyControl.requestDrainedPromotion(fixture.catalog, false, () -> {});
+
+    assertThat(runServer().phase())
+        .isEqualTo(leadMillis < 60_000 ? Phase.FOLLOWING : Phase.PROMOTED);
+    fixture.time.set(cut);
+    assertThat(runServer().phase()).isEqualTo(Phase.PROMOTED);
+  }
+
   private long appendOperation(Operation operation) throws IOException {
     long from = fixture.catalog.refresh().logEnd();
     long to = fixture.time.addAndGet(1_000);

@@ -379,6 +379,37 @@ class ForcedPromotionTest extends SiteLogTestBase {
         .hasMessageContaining("has switched over");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void standbyStaysReadOnlyUntilItsClockHasPassedTheOldTimestamps(boolean isForced)
+      throws IOException {
+    long timestamp = fixture.time.get() + 25_000;
+    fixture.catalog.updateStandby(
+        standby ->
+            standby.withProgress(
+                standby.watermark(),
+                standby.target(),
+                standby
+                    .replica()
+                    .withCompletedWrites(new StandbyState.Tombstones(-1, -1, timestamp), 0, 0)));
+    FakeSite remote = sites.get(Site.REMOTE);
+    remote.clockTime = timestamp - 1;
+    if (isForced) {
+      requestSwitchover();
+      fixture.catalog.updateControls(controls -> controls.withHold(new Controls.Hold(1, "audit")));
+      requestPromotion(Site.REMOTE, false);
+      completeCopy();
+    } else {
+      completeDrain();
+    }
+    assertThat(readRecord().getPrimarySite()).isEqualTo(Site.SOURCE);
+
+    remote.clockTime = timestamp + 1;
+    runSteps();
+
+    assertThat(readRecord().getPrimarySite()).isEqualTo(Site.REMOTE);
+  }
+
   private void dropNamespace() throws IOException {
     long from = readState().logEnd();
     TimedOperation drop = new TimedOperation(from + 10, new Operation.DropNamespace());

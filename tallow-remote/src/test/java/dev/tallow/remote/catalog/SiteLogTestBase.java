@@ -43,6 +43,7 @@ abstract class SiteLogTestBase {
     String text;
     long barrierTime;
     boolean isDown;
+    long clockTime = Long.MAX_VALUE;
     Duration failureDuration = Duration.ofMinutes(1);
     boolean isDamaged;
     Runnable onRecord = () -> {};
@@ -52,7 +53,7 @@ abstract class SiteLogTestBase {
       if (isDown) {
         throw new IOException("it is down");
       }
-      return new State(text, 1, true, 0, Long.MAX_VALUE, Set.of());
+      return new State(text, 1, true, 0, clockTime, Set.of());
     }
 
     @Override

@@ -26,6 +26,7 @@ import dev.tallow.remote.catalog.UnsentLogs;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.primary.DeposedPrimaries;
 import dev.tallow.remote.primary.Promotions;
+import dev.tallow.remote.standby.ClockLead;
 import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyStatus;
@@ -82,6 +83,11 @@ record StandbyRoutes(
         new ArrayList<>(
             new NamespaceAdapter(site.getConnection()).readWarnings(promotion.tenant()));
     CatalogState state = catalog.open(tenant).getState();
+    ClockLead.describeLead(
+            tenant.name(),
+            ClockLead.computeMaxTimestamp(state.standby(), state.standby().watermark()),
+            clock.millis())
+        .ifPresent(warnings::add);
     if (!state.standby().isFinal()) {
       warnings.add(
           "the repository is full; until it has space, the promoted copy of tenant %s gets no backup, and the status does not show the promotion"
@@ -139,6 +145,8 @@ record StandbyRoutes(
     List<String> warnings = new ArrayList<>();
     if (target == Site.REMOTE) {
       warnings.addAll(new NamespaceAdapter(site.getConnection()).readWarnings(tenant.name()));
+      ClockLead.describeLead(tenant.name(), bound.syncPoint(), clock.millis())
+          .ifPresent(warnings::add);
     }
     UnsentLogs.findNewest(state)
         .filter(UnsentLog::hasChanges)
