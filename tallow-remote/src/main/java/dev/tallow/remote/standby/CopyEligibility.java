@@ -4,6 +4,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
+import dev.tallow.common.primary.Term;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
@@ -36,7 +37,7 @@ public final class CopyEligibility {
 
   /**
    * Throws {@link RefusedException} if the newest cut that the copy has or could load precedes the
-   * end of a rejoin's baseline. That cut is the deposed source's, whatever its time.
+   * end of a rejoin's baseline. That cut is the deposed site's, whatever its time.
    */
   public static void checkHistory(TenantId tenant, CatalogState state) {
     long cut =
@@ -53,6 +54,20 @@ public final class CopyEligibility {
                   Instant.ofEpochMilli(divergence.from()),
                   divergence.branch()));
     }
+    if (precedesForcedTerm(state, cut)) {
+      throw new RefusedException(
+          "the %s site lacks the writes of tenant %s since the forced change of its primary at %s, and the baseline that has them is not complete; wait for it, or add --keep-copy to a promotion, which then holds only the writes up to that time"
+              .formatted(
+                  state.controls().getStandbySite(),
+                  tenant.name(),
+                  Instant.ofEpochMilli(state.controls().getPrimary().getLogBoundary())));
+    }
+  }
+
+  /** A forced term ends the chains, so only its primary has its writes until a new baseline. */
+  private static boolean precedesForcedTerm(CatalogState state, long cut) {
+    Term term = state.controls().getPrimary().listUninterruptedTerms().get(0);
+    return term.cause().isForced() && cut < term.boundaryTime();
   }
 
   /** Returns the window whose end a baseline loads, unless {@link #checkHistory} refuses it. */
@@ -61,7 +76,8 @@ public final class CopyEligibility {
         .filter(
             window ->
                 state.standby().skipsLoads()
-                    || state.controls().findClosedDivergence(window.to()).isEmpty());
+                    || (state.controls().findClosedDivergence(window.to()).isEmpty()
+                        && !precedesForcedTerm(state, window.to())));
   }
 
   /**

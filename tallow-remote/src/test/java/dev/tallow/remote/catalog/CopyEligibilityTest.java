@@ -45,6 +45,18 @@ class CopyEligibilityTest extends StandbyProtectionTestBase {
   }
 
   @Test
+  void switchedTenantIsNotPromotedBackBeforeTheBaselineOfItsForcedTerm() throws IOException {
+    fixture.catalog.commit(
+        update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
+    activateAndRejoin();
+
+    assertThatThrownBy(() -> requestPromotion(false)).hasMessageContaining("--keep-copy");
+
+    fixture.completeFull();
+    requestPromotion(false);
+  }
+
+  @Test
   void applierLoadsNoCutOfTheDeposedSource() throws Exception {
     startRejoin();
     fixture.catalog.updateStandby(StandbyState::withPromotionRequested);
@@ -148,11 +160,15 @@ class CopyEligibilityTest extends StandbyProtectionTestBase {
                       new Controls.Divergence(
                           SUCCESSOR, syncPoint, update.getState().logEnd(), 1)));
         });
+    activateAndRejoin();
+    return lastCut;
+  }
+
+  private void activateAndRejoin() throws IOException {
     fixture.catalog.updateControls(
         controls -> controls.withPrimary(controls.getPrimary().completeActivation()));
     fixture.catalog.updateControls(
         controls -> controls.withPrimary(controls.getPrimary().rejoinSecondary()));
-    return lastCut;
   }
 
   private void requestPromotion(boolean keepsCopy) throws IOException {
