@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * One site's state, compared with the catalog's {@code record} from before it was read.
  *
- * @param copy null if the site's record is neither in the catalog's history nor authentic, as after
- *     an offline promotion
+ * @param copy null if the source's record is neither in the catalog's history nor authentic, as
+ *     after an offline promotion. The remote site is trusted like the repository, so its record
+ *     counts even if the key of its tag was retired.
  */
 record SiteView(PrimaryRecord record, PrimarySite.State state, @Nullable SiteRecord copy) {
   static SiteView create(
@@ -29,7 +30,11 @@ record SiteView(PrimaryRecord record, PrimarySite.State state, @Nullable SiteRec
         state,
         SiteRecord.tryParse(text)
             .filter(copy -> copy.tenant().equals(tenant) && copy.site() == site)
-            .filter(copy -> record.includes(copy) || SiteRecord.isAuthentic(text, keys))
+            .filter(
+                copy ->
+                    site == Site.REMOTE
+                        || record.includes(copy)
+                        || SiteRecord.isAuthentic(text, keys))
             .orElse(null));
   }
 

@@ -23,6 +23,7 @@ import dev.tallow.remote.primary.DeposedPrimaries;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.PrimaryCoordinator.Outcome;
 import dev.tallow.remote.primary.PrimarySite;
+import dev.tallow.remote.primary.RecordTags;
 import dev.tallow.remote.primary.Switchovers;
 import dev.tallow.remote.standby.StandbyContext;
 import dev.tallow.rpc.api.Route;
@@ -66,6 +67,7 @@ public final class PrimaryService {
 
   private final Map<Site, RecordReads> reads;
 
+  private final RecordTags tags = new RecordTags();
   private final SecureRandom random = new SecureRandom();
   private final Cache<TenantId, PrimaryRecord> settledRecords =
       CacheBuilder.newBuilder().expireAfterWrite(CHECK_INTERVAL).build();
@@ -146,9 +148,10 @@ public final class PrimaryService {
             request ->
                 Stream.of(Site.values()).forEach(site -> seals.apply(site).add(tenant.name())));
     Stopwatch stopwatch = Stopwatch.createStarted();
+    PrimaryCoordinator coordinator = createCoordinator(catalog);
     Outcome outcome =
         new Switchovers(
-                createCoordinator(catalog),
+                coordinator,
                 site -> standbys.getClusters().getStandby(site).getRecords().flushTables(tenant))
             .runOnce();
     if (outcome.kind() == Outcome.Kind.PROGRESSED) {
@@ -171,6 +174,7 @@ public final class PrimaryService {
       case SETTLED -> {
         new BranchHandover(repository).endBranches(tenant);
         if (!DeposedPrimaries.awaitsDrain(state.controls())) {
+          tags.maybeRenewTag(coordinator, record);
           settledRecords.put(tenant, record);
         }
       }
