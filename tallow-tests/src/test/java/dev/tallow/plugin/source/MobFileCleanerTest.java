@@ -22,6 +22,7 @@ import org.apache.hadoop.hbase.io.HFileLink;
 import org.apache.hadoop.hbase.mob.MobFileCleanupUtil;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HRegion;
+import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One MOB file, and the store file that refers to it, a day after their flush. */
 class MobFileCleanerTest {
@@ -107,6 +109,26 @@ class MobFileCleanerTest {
     fileSystem.delete(storeFile, /* recursive= */ false);
     cleaner.cleanFamily(table, table.getColumnFamily(KEY));
     assertThat(listMobFiles()).isEmpty();
+  }
+
+  /** A snapshot lists only the valid files, so a clone of a clone loses its MOB values. */
+  @Test
+  @ExpectedToFail(
+      value = "HBase takes a link to a MOB file for an empty store file",
+      withExceptions = AssertionError.class)
+  void linkOfACloneIsValidForASnapshot() throws IOException {
+    Path file = listMobFiles().get(0);
+    String link =
+        HFileLink.create(
+            configuration,
+            fileSystem,
+            file.getParent(),
+            MobUtils.getMobRegionInfo(table.getTableName()),
+            file.getName(),
+            /* createBackRef= */ false);
+
+    assertThat(StoreFileInfo.isValid(fileSystem.getFileStatus(new Path(file.getParent(), link))))
+        .isTrue();
   }
 
   /** The region may be about to commit the store file. */
