@@ -3,6 +3,7 @@ package dev.tallow.plugin.standby;
 import dev.tallow.plugin.StoreFileContent;
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.text.ParseException;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -14,10 +15,13 @@ import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.io.FileLink;
 import org.apache.hadoop.hbase.io.hfile.HFile;
 import org.apache.hadoop.hbase.io.hfile.HFileBlock;
+import org.apache.hadoop.hbase.mob.MobFileName;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HMobStore;
 import org.apache.hadoop.hbase.regionserver.HRegion;
@@ -221,6 +225,12 @@ public final class StoreFileScrubber {
         if (references != null && store instanceof HMobStore mobStore) {
           for (Map.Entry<TableName, String> mob :
               MobUtils.deserializeMobFileRefs(references).build().entries()) {
+            if (isExpiredMobFile(
+                store.getColumnFamilyDescriptor(),
+                mob.getValue(),
+                EnvironmentEdgeManager.currentTime())) {
+              continue;
+            }
             FileLink link =
                 new FileLink(
                     mobStore.getLocations(mob.getKey()).stream()
@@ -233,6 +243,20 @@ public final class StoreFileScrubber {
       }
     }
     return files;
+  }
+
+  /**
+   * HBase deletes a MOB file by the date in its name, which is that of its newest cell, although
+   * store files still list it.
+   */
+  static boolean isExpiredMobFile(ColumnFamilyDescriptor family, String name, long now) {
+    try {
+      return family.getTimeToLive() != HConstants.FOREVER
+          && MobUtils.parseDate(MobFileName.getDateFromName(name)).getTime()
+              < now - TimeUnit.SECONDS.toMillis(family.getTimeToLive());
+    } catch (ParseException e) {
+      return false;
+    }
   }
 
   /** Fills {@code listing}, so that all plain files of a store cost one call to the NameNode. */
