@@ -68,7 +68,7 @@ abstract class HoldCommand extends Subcommand {
   }
 
   /** {@code tallow release}. */
-  @Command(description = "End a hold. Without one, allow the reload of a standby that was kept.")
+  @Command(description = "End a hold. Without one, allow the reload of the kept standby of TENANT.")
   static final class Release extends HoldCommand {
     @Override
     public Integer call() throws IOException, InterruptedException {

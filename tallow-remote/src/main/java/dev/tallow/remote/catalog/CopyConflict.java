@@ -1,5 +1,6 @@
 package dev.tallow.remote.catalog;
 
+import com.google.common.collect.Range;
 import dev.tallow.common.model.Event;
 
 /**
@@ -22,6 +23,17 @@ public record CopyConflict(long copyTime, boolean mismatch, boolean accepted) {
                 Math.max(copyTime, known.copyTime),
                 mismatch || (known.mismatch && !known.accepted),
                 false));
+  }
+
+  /**
+   * Returns the range of the log that shows whether the primary still has the copy's writes. It
+   * must not expire before that is decided.
+   */
+  public static Range<Long> getEvidenceRange(StandbyState standby) {
+    CopyConflict conflict = standby.replica().conflict();
+    return conflict == null || conflict.accepted || conflict.copyTime == 0 || standby.isFinal()
+        ? Range.openClosed(0L, 0L)
+        : Range.openClosed(Math.min(standby.watermark(), conflict.copyTime - 1), conflict.copyTime);
   }
 
   /** Records an operator's acceptance of the present conflict, if there is one. */

@@ -10,18 +10,25 @@ import org.jspecify.annotations.Nullable;
  *
  * @param knownVersion the newest {@link Controls#getLastHoldVersion} that precedes this request
  * @param maxVersion a greater version comes from a wrong clock, and does not supersede this request
+ * @param namesTenant whether the operator chose this tenant. Only such a release accepts a {@link
+ *     CopyConflict}.
  */
-public record HoldRequest(Controls.@Nullable Hold hold, long knownVersion, long maxVersion) {
+public record HoldRequest(
+    Controls.@Nullable Hold hold, long knownVersion, long maxVersion, boolean namesTenant) {
   private static final Duration MAX_CLOCK_ERROR = Duration.ofSeconds(30);
 
   /** For a client that has read {@code version}. */
   public static HoldRequest ofVersion(Controls.@Nullable Hold hold, long version) {
-    return new HoldRequest(hold, version, Long.MAX_VALUE);
+    return new HoldRequest(hold, version, Long.MAX_VALUE, false);
   }
 
   /** For a request that has waited at this server for at most {@code ageMillis}. */
   public static HoldRequest ofAge(Controls.@Nullable Hold hold, long now, long ageMillis) {
-    return new HoldRequest(hold, now - ageMillis, now + MAX_CLOCK_ERROR.toMillis());
+    return new HoldRequest(hold, now - ageMillis, now + MAX_CLOCK_ERROR.toMillis(), false);
+  }
+
+  public HoldRequest withNamedTenant() {
+    return new HoldRequest(hold, knownVersion, maxVersion, true);
   }
 
   boolean isSatisfiedBy(Controls controls) {
@@ -43,7 +50,7 @@ public record HoldRequest(Controls.@Nullable Hold hold, long knownVersion, long 
     if (isSatisfiedBy(controls)) {
       update.setControls(controls.withHoldVersion(version));
       // The end of a hold decides nothing about a conflict that was found beside it.
-      if (hold == null) {
+      if (hold == null && namesTenant) {
         CopyConflict.recordAcceptance(update);
       }
     } else {

@@ -361,7 +361,7 @@ public final class TenantRepository implements TenantCatalog {
 
   /** Sets a hold unless there is one, or releases it if {@code hold} is null, as of now. */
   public void setHold(Controls.@Nullable Hold hold) throws IOException {
-    applyHoldRequest(HoldRequest.ofAge(hold, clock.millis(), 0));
+    applyHoldRequest(HoldRequest.ofAge(hold, clock.millis(), 0).withNamedTenant());
   }
 
   /** Returns false if a later request has superseded {@code request}. */

@@ -1,5 +1,6 @@
 package dev.tallow.remote.retention;
 
+import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -13,6 +14,7 @@ import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.CatalogUpdate;
 import dev.tallow.remote.catalog.Chains;
+import dev.tallow.remote.catalog.CopyConflict;
 import dev.tallow.remote.catalog.Pages;
 import dev.tallow.remote.catalog.Quarantine;
 import dev.tallow.remote.catalog.SharedObjects;
@@ -184,6 +186,7 @@ final class Retention {
             .collect(Collectors.toSet());
     RangeSet<Long> needed = TreeRangeSet.create();
     needed.add(Range.greaterThan(state.standby().getRetainedFrom()));
+    needed.add(CopyConflict.getEvidenceRange(state.standby()));
     for (Backup backup : state.backups()) {
       Backup.Stored stored = backup.findStored().orElse(null);
       if (stored != null && anchorsWithLog.contains(backup.id())) {
@@ -192,8 +195,13 @@ final class Retention {
         needed.add(Range.openClosed(stored.logFrom(), stored.cut()));
       }
     }
+    expireLogOutside(update, needed);
+  }
+
+  /** Expires each run of entries that lies outside {@code needed}, and precedes a needed one. */
+  private static void expireLogOutside(CatalogUpdate update, RangeSet<Long> needed) {
     List<Segment> unneeded = new ArrayList<>();
-    for (Segment segment : state.log()) {
+    for (Segment segment : update.getState().log()) {
       if (!needed.intersects(Range.openClosed(segment.from(), segment.to()))) {
         unneeded.add(segment);
       } else if (!unneeded.isEmpty()) {
@@ -278,6 +286,12 @@ final class Retention {
             .collect(Collectors.partitioningBy(segment -> segment.to() <= floor));
     update.setQuarantine(quarantine.withSegments(byExpiry.getOrDefault(false, List.of())));
     update.condemn(update.listObjectNames(byExpiry.getOrDefault(true, List.of())));
+    Range<Long> evidence = CopyConflict.getEvidenceRange(standby);
+    if (!evidence.isEmpty()) {
+      expireLogOutside(
+          update, ImmutableRangeSet.unionOf(List.of(evidence, Range.greaterThan(floor))));
+      return;
+    }
     List<Segment> unneeded =
         update.getState().log().stream().filter(segment -> segment.to() <= floor).toList();
     if (!unneeded.isEmpty()) {

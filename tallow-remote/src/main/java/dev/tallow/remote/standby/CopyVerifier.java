@@ -107,7 +107,7 @@ final class CopyVerifier {
       return false;
     }
     if (holder != null && holder.frozenBranch() == 0) {
-      ReloadGuard.checkEarlierCopy(context, state.controls(), holder);
+      ReloadGuard.checkEarlierCopy(context, state, holder);
     }
     // This precedes verifyFailover, which raises the epoch that is the evidence.
     if (holder != null && isAheadOfStoppedState(holder, state)) {

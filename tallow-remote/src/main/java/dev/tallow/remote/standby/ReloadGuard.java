@@ -8,7 +8,6 @@ import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
-import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.CopyConflict;
 import dev.tallow.remote.catalog.RepositoryLayout;
 import dev.tallow.remote.catalog.StandbyState;
@@ -16,6 +15,7 @@ import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.Window;
 import java.io.IOException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -60,20 +60,29 @@ final class ReloadGuard {
    * records by which {@link #tryAdmitLoad} would recognize that copy.
    */
   static void checkEarlierCopy(
-      StandbyContext context, Controls controls, StandbyCluster.Holder holder) throws IOException {
+      StandbyContext context, CatalogState state, StandbyCluster.Holder holder) throws IOException {
+    CopyConflict conflict = state.standby().replica().conflict();
     TenantId tenant = context.catalog().getTenant();
     TenantId earlier = new TenantId(tenant.name(), holder.incarnation());
     if (holder.incarnation() < tenant.incarnation()
         && !holder.promoted()
         && !holder.tables().isEmpty()
         && getAppliedTime(holder) > 0
-        && controls.divergences().isEmpty()
-        && (controls.getLastHoldVersion() == 0 || controls.hold() != null)
+        && state.controls().divergences().isEmpty()
+        && (conflict == null || !conflict.accepted())
         && context
             .storage()
             .objects()
             .list(RepositoryLayout.getTenantDirectory(earlier))
             .isEmpty()) {
+      // That id's times say nothing about this id's log, so the conflict only records the release.
+      context
+          .catalog()
+          .updateStandby(
+              standby ->
+                  standby.replica().conflict() == null
+                      ? CopyConflict.addEvidence(standby, 0, false)
+                      : standby);
       throw new RefusedException(
           "the standby keeps the copy of %s, which the repository lacks; save the tables that you need, and run 'tallow release %s' to let the new namespace replace it"
               .formatted(earlier, tenant.name()));
@@ -161,17 +170,20 @@ final class ReloadGuard {
           ? Optional.empty()
           : Optional.of("it is incomplete, but the repository lacks " + writes);
     }
-    return mayPrimaryLack(state, conflict.copyTime())
+    return conflict.copyTime() > 0 && mayPrimaryLack(state, conflict.copyTime())
         ? Optional.of("the primary may have lost " + writes + " too")
         : Optional.empty();
   }
 
   /**
    * Whether the primary's site may have gone back to before {@code copyTime}. Its log then has a
-   * capture loss at that time, or a master that started later and continues an earlier time.
+   * capture loss at that time, or a master that started later and continues an earlier time. Log
+   * that expired before the conflict was found excludes neither.
    */
   private static boolean mayPrimaryLack(CatalogState state, long copyTime) {
-    return state.listLogEntries(copyTime - 1, copyTime).stream()
+    List<Segment> entries = state.listLogEntries(copyTime - 1, copyTime);
+    return entries.isEmpty()
+        || entries.stream()
             .map(Segment::gap)
             .anyMatch(gap -> gap != null && gap.cause() == Gap.Cause.CAPTURE_LOSS)
         || state.listSegments(state.standby().watermark(), copyTime).stream()

@@ -15,10 +15,12 @@ import dev.tallow.common.primary.Term;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.primary.Promotions;
 import dev.tallow.remote.primary.TermChanges;
+import dev.tallow.remote.retention.BackupExpiry;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -161,6 +163,50 @@ class ReloadGuardTest extends StandbyProtectionTestBase {
     assertThat(getStandby().phase()).isEqualTo(Phase.BASELINING);
   }
 
+  /** Without an earlier chain, the retention would otherwise expire the log before the new full. */
+  @ParameterizedTest
+  @EnumSource(names = {"CAPTURE_LOSS", "REPOSITORY_LOSS"})
+  void logAtTheCopysTimeDecidesAlthoughTheEarlierChainHasExpired(Gap.Cause cause) throws Exception {
+    long copyTime = advanceStandby();
+    runApplier();
+    appendGap(cause, copyTime + 1);
+    expireEarlierChain();
+
+    runApplier();
+
+    assertThat(getStandby().phase())
+        .isEqualTo(cause == Gap.Cause.CAPTURE_LOSS ? Phase.NEEDS_BASELINE : Phase.BASELINING);
+  }
+
+  @Test
+  void copyIsKeptIfTheLogAtItsTimeExpiredBeforeItWasFound() throws Exception {
+    setStandby(Phase.NEEDS_BASELINE, 0, 0);
+    fencedEpoch = 9;
+    appendGap(Gap.Cause.CAPTURE_LOSS, advanceStandby() + 1);
+    expireEarlierChain();
+
+    runApplier();
+
+    assertCopyIsKept();
+  }
+
+  private void expireEarlierChain() throws IOException {
+    String earlierId = fixture.catalog.refresh().backups().get(0).id();
+    fixture.completeFull();
+    BackupExpiry.expireBackup(fixture.catalog, earlierId);
+    fixture.collect(Map.of());
+  }
+
+  @Test
+  void releaseOfAllTenantsAcceptsNoConflict() throws Exception {
+    completeFullWithMismatch();
+
+    fixture.repository.open(TENANT).applyHoldRequest(HoldRequest.ofVersion(null, Long.MAX_VALUE));
+    runApplier();
+
+    assertCopyIsKept();
+  }
+
   /** No detector finds this copy ahead: the catalog has its progress, and then discards it. */
   @Test
   void incompleteCopyWithWritesThatNoChainHoldsIsReplacedOnlyAfterARelease() throws Exception {
@@ -240,6 +286,9 @@ class ReloadGuardTest extends StandbyProtectionTestBase {
 
     assertThatThrownBy(() -> runApplierOnce(successor)).hasMessageContaining("tallow release acme");
 
+    successor.setHold(new Controls.Hold(fixture.time.get(), "test"));
+    successor.setHold(null);
+    assertThatThrownBy(() -> runApplierOnce(successor)).hasMessageContaining("tallow release acme");
     assertThat(replicaCalls).isEmpty();
     successor.setHold(null);
     runApplierOnce(successor);

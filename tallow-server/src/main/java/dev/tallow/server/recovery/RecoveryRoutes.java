@@ -139,7 +139,7 @@ record RecoveryRoutes(
 
   private RecoveryViews.Hold setHold(ApiRequest request, Controls.@Nullable Hold hold)
       throws IOException {
-    HoldRequest change =
+    HoldRequest parsed =
         request.parseParameter(
             "version",
             text -> HoldRequest.ofVersion(hold, Long.parseLong(text)),
@@ -147,6 +147,8 @@ record RecoveryRoutes(
                 hold,
                 context.clock().millis(),
                 pauses.getMaxAge(request.getReceivedNanos()).toMillis()));
+    HoldRequest change =
+        request.findParameter("tenant") == null ? parsed : parsed.withNamedTenant();
     List<TenantId> tenants = listIds(request.findParameter("tenant"));
     mapTenants(
         tenants,
