@@ -1,0 +1,84 @@
+package dev.tallow.remote.catalog;
+
+import static com.google.common.base.Preconditions.checkState;
+import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tallow.common.primary.PrimaryRecord;
+import dev.tallow.common.primary.Site;
+import dev.tallow.common.primary.SiteRecord;
+import dev.tallow.common.primary.SiteRole;
+import dev.tallow.common.primary.Term;
+import dev.tallow.remote.primary.PrimaryCoordinator;
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Rollbacks of a site or of the repository that coincide with a switchover. */
+class SwitchoverRollbackTest extends SiteLogTestBase {
+  private final FakeSite remote = sites.get(Site.REMOTE);
+  private boolean isRolledBack;
+
+  @Test
+  @ExpectedToFail(
+      value = "a site that has lost its activation looks like one that never had it",
+      withExceptions = AssertionError.class)
+  void newPrimaryThatLosesItsActivationIsNotWritableAgainWithoutAGap() throws IOException {
+    completeDrain();
+    String drainingText = remote.text;
+    checkState(
+        SiteRecord.tryParse(drainingText).orElseThrow().phase() == PrimaryRecord.Phase.DRAINING,
+        "text=%s",
+        drainingText);
+    remote.onRecord =
+        () -> {
+          if (!isRolledBack && remote.getRole() == SiteRole.PRIMARY) {
+            // The writes that the site acknowledges from now on are lost with its record.
+            isRolledBack = true;
+            remote.text = drainingText;
+          }
+        };
+
+    reportIdle(Site.REMOTE);
+
+    checkState(isRolledBack, "the remote site was never writable");
+    if (remote.getRole() == SiteRole.PRIMARY) {
+      assertThat(fixture.catalog.refresh().log()).anyMatch(segment -> segment.gap() != null);
+    }
+  }
+
+  @Test
+  void siteStaysFencedAfterTheRepositoryHasLostItsFence() throws IOException {
+    storeLostFence();
+
+    runSteps();
+
+    assertThat(remote.getRole()).isEqualTo(SiteRole.FENCED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "every revision of an earlier term counts as known",
+      withExceptions = AssertionError.class)
+  void siteStaysFencedIfASwitchoverIsCancelledBeforeItAnswers() throws IOException {
+    storeLostFence();
+    remote.isDown = true;
+    var coordinator =
+        new PrimaryCoordinator(fixture.catalog, sites::get, () -> keys, () -> 1, fixture.clock);
+    coordinator.requestSwitchover(Site.REMOTE, TIMEOUT);
+    fixture.time.addAndGet(2 * TIMEOUT.toMillis());
+    runSteps();
+    checkState(
+        readRecord().getTerm().cause() == Term.Cause.CANCELLATION, "record=%s", readRecord());
+
+    remote.isDown = false;
+    runSteps();
+
+    assertThat(remote.getRole()).isEqualTo(SiteRole.FENCED);
+  }
+
+  /** A fenced site may hold the only copy of some writes, which an applier would overwrite. */
+  private void storeLostFence() throws IOException {
+    remote.text = readRecord().fenceSecondary().toSiteRecord(TENANT, Site.REMOTE).format(keys);
+  }
+}
