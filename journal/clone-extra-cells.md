@@ -25,6 +25,7 @@ Only the last was built; the others were rejected by reading HBase's source.
 | After an alter that sets a TTL, HBase deletes an expired file without a compaction. A later raise uncovered the cells that it had hidden. | An inherited file reports no greatest timestamp. FIFO compaction therefore never deletes one. |
 | A get would skip to the end of a file whose cells were all overwritten. HBase's fake keys cannot stop it: a wildcard scan would seek to the key at which it already is. | After 32 cells the scanner stops at a discard marker without a scope, which all readers ignore. |
 | `createFirstOnRowCol(cell)` has no family, so the first version sought backwards and never ended. | A key with the family. |
+| The first differential test wrote puts below purged tombstones before its cut. The applier then compacted its copies, and they had no overwritten value left to compare. | Only deletes follow the purge. |
 | The attributes would reach a later standby through the log, and hide its live versions. | Every descriptor that is made from a backup lacks them. |
 
 ## Cost
@@ -33,7 +34,7 @@ A store with k inherited files opens k scanners for each one that a read uses, u
 
 ## Promoted copies have the same faults
 
-`CloneRestoreIT.promotedCopyAnswersLikeARestoreFromTheRepositoryInALaterHistory` is expected to fail. A promoted copy has no hiding at all: a time range, a version delete, a conditional write or a raised limit can return a cell that the source overwrote or deleted.
+`CloneRestoreIT.promotedCopyAnswersLikeARestoreFromTheRepositoryInALaterHistory` is expected to fail. In it, gets with a time range return overwritten values. Its later stages agree, probably because the bulk load makes the guard compact the copy. A promoted copy has no hiding at all, so by reading a version delete, a conditional write or a raised limit can return such a value too.
 Stock HBase gives the same answers until it compacts, but the source may have compacted long before. The reader was not extended to them, because it would need all of this:
 
 - A durable boundary and the limits, written by each way to make a copy writable, with a flush of the applier's cells before the first client's write.

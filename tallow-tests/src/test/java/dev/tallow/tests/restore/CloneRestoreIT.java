@@ -42,6 +42,7 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.BufferedMutator;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Connection;
+import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Scan;
@@ -304,9 +305,14 @@ class CloneRestoreIT {
         remote.flush(name);
         if (round == 1) {
           takeSnapshot(name);
-        } else if (round == 2) {
-          admin.flush(name);
-          Compactions.compactTable(admin, name);
+        }
+      }
+      admin.flush(name);
+      Compactions.compactTable(admin, name);
+      // A put below a purged tombstone would make the applier compact the extra cells away.
+      for (int row = 0; row < LaterHistory.ROW_COUNT; row++) {
+        if (requests.createWrite(RandomRequests.formatRow(row)) instanceof Delete delete) {
+          table.delete(delete);
         }
       }
     }
