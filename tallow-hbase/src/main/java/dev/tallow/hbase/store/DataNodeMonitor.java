@@ -39,10 +39,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A slow call has the recently used DataNodes pinged. One that does not answer while another
  * does is <em>suspect</em> until it answers. A wrong suspicion costs a repeated call; {@link
- * FileUnderConstruction} keeps it from costing redundancy. Thread-safe.
+ * FileUnderConstruction} keeps it from costing redundancy. A suspect is <em>unreachable</em> while
+ * {@link TransferPortProbe} times out too. Thread-safe.
  */
 public final class DataNodeMonitor {
-  public static final DataNodeMonitor PROCESS = new DataNodeMonitor(DataNodeMonitor::pingNode);
+  public static final DataNodeMonitor PROCESS =
+      new DataNodeMonitor(DataNodeMonitor::pingNode, TransferPortProbe::pingNode);
 
   private static final Logger LOG = LoggerFactory.getLogger(DataNodeMonitor.class);
   private static final long SLOW_CALL_MILLIS = 500;
@@ -59,6 +61,7 @@ public final class DataNodeMonitor {
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   private final Pinger pinger;
+  private final Pinger transferPortPinger;
   private final ExecutorService executor =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("hdfs-call-%d").build());
@@ -71,6 +74,9 @@ public final class DataNodeMonitor {
 
   /** The addresses of the suspects that Hadoop's client has removed from a write's pipeline. */
   private final Set<String> failedAddresses = ConcurrentHashMap.newKeySet();
+
+  /** The addresses of the suspects whose last probe of the data transfer port timed out. */
+  private final Set<String> unreachableAddresses = ConcurrentHashMap.newKeySet();
 
   private final AtomicLong suspicionCount = new AtomicLong();
   private final AtomicBoolean checking = new AtomicBoolean();
@@ -95,8 +101,9 @@ public final class DataNodeMonitor {
     Attempt<T> createAttempt(boolean isRepetition) throws IOException;
   }
 
-  DataNodeMonitor(Pinger pinger) {
+  DataNodeMonitor(Pinger pinger, Pinger transferPortPinger) {
     this.pinger = pinger;
+    this.transferPortPinger = transferPortPinger;
   }
 
   /** Records that a client is about to use the DataNodes of {@code block}. */
@@ -121,12 +128,24 @@ public final class DataNodeMonitor {
     return failedAddresses.contains(suspect.getXferAddr());
   }
 
+  boolean isUnreachable(DatanodeInfo node) {
+    return unreachableAddresses.contains(node.getXferAddr());
+  }
+
+  /**
+   * Whether {@code node} is unreachable and no other is. Several at once suggest a fault of the
+   * network, which is no reason to write a single replica before Hadoop's own timeouts.
+   */
+  boolean isOnlyUnreachableNode(DatanodeInfo node) {
+    return isUnreachable(node) && unreachableAddresses.size() == 1;
+  }
+
   List<DatanodeInfo> listSuspects() {
     // A stream of the view has a fixed size, and fails if a suspect is added or removed meanwhile.
     return List.copyOf(suspects.asMap().values()).stream().map(Target::node).toList();
   }
 
-  /** Increases whenever a DataNode becomes suspect. */
+  /** Increases whenever a DataNode becomes suspect or unreachable. */
   long getSuspicionCount() {
     return suspicionCount.get();
   }
@@ -219,13 +238,28 @@ public final class DataNodeMonitor {
 
   private void waitForAnswer(Target target) {
     try {
-      while (isSuspect(target.node()) && !pinger.pingNode(target)) {
+      while (isSuspect(target.node())) {
+        probeTransferPort(target);
+        if (pinger.pingNode(target)) {
+          break;
+        }
         Thread.sleep(PING_TIMEOUT_MILLIS);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } finally {
+      unreachableAddresses.remove(target.node().getXferAddr());
       suspects.invalidate(target.node().getXferAddr());
+    }
+  }
+
+  private void probeTransferPort(Target target) {
+    String address = target.node().getXferAddr();
+    if (transferPortPinger.pingNode(target)) {
+      unreachableAddresses.remove(address);
+    } else if (unreachableAddresses.add(address)) {
+      LOG.warn("DataNode {} does not answer on its data transfer port either", target.node());
+      suspicionCount.incrementAndGet();
     }
   }
 

@@ -3,7 +3,10 @@ package dev.tallow.hbase.store;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -20,7 +23,8 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A suspicion may be wrong, and the NameNode accepts a block with one replica, or without
  * parity. So suspects are excluded only while the block survives the loss of a DataNode. Beyond
- * that, only those are excluded that Hadoop's client has itself removed from a pipeline.
+ * that, only <em>confirmed</em> suspects are excluded: those that Hadoop's client has itself
+ * removed from a pipeline and, for a replicated block, the only unreachable DataNode.
  *
  * <p>The NameNode counts a block against each target's free space until that target reports it, or
  * the block is abandoned. Deleting the file leaves that count for up to 20 minutes, during which
@@ -40,6 +44,15 @@ final class FileUnderConstruction {
 
   /** The targets of {@link #lastBlock} that were not suspect at its allocation. */
   private volatile List<DatanodeInfo> unsuspectedTargets = List.of();
+
+  /** The targets of {@link #lastBlock} that were not confirmed suspects at its allocation. */
+  private volatile List<DatanodeInfo> unconfirmedTargets = List.of();
+
+  /** DataNodes whose last failed pipeline had an unreachable one. Guarded by this file. */
+  private final Set<DatanodeInfo> retryableNodes = new HashSet<>();
+
+  /** The unreachable DataNodes of this file's failed pipelines. Guarded by this file. */
+  private final Set<DatanodeInfo> unreachableNodes = new HashSet<>();
 
   /** Guarded by this file. */
   private boolean abandoned;
@@ -67,17 +80,25 @@ final class FileUnderConstruction {
       throw new IOException("the write of " + path + " was abandoned");
     }
     List<DatanodeInfo> suspects = monitor.listSuspects();
-    LocatedBlock block = allocateBlock(allocator, suspects);
+    List<DatanodeInfo> failedNodes = suspects.stream().filter(this::isConfirmedSuspect).toList();
+    LocatedBlock block = allocateBlock(allocator, suspects, failedNodes);
     lastBlock = block;
     List<DatanodeInfo> targets = new ArrayList<>(List.of(block.getLocations()));
+    targets.removeAll(failedNodes);
+    unconfirmedTargets = List.copyOf(targets);
     targets.removeAll(suspects);
     unsuspectedTargets = targets;
     return block;
   }
 
-  private LocatedBlock allocateBlock(Allocator allocator, List<DatanodeInfo> suspects)
+  private boolean isConfirmedSuspect(DatanodeInfo suspect) {
+    return monitor.hasFailedWrite(suspect)
+        || (!status.isErasureCoded() && monitor.isOnlyUnreachableNode(suspect));
+  }
+
+  private LocatedBlock allocateBlock(
+      Allocator allocator, List<DatanodeInfo> suspects, List<DatanodeInfo> failedNodes)
       throws IOException {
-    List<DatanodeInfo> failedNodes = suspects.stream().filter(monitor::hasFailedWrite).toList();
     // The NameNode ignores the abandonment of an erasure-coded block, so it gets only one attempt.
     if (failedNodes.size() < suspects.size() && !status.isErasureCoded()) {
       LocatedBlock block = tryAllocateBlock(allocator, suspects);
@@ -117,9 +138,43 @@ final class FileUnderConstruction {
     }
   }
 
-  /** Whether a repetition of this write may avoid a DataNode that has become suspect. */
+  /**
+   * Records that the stream could not set up the pipeline of the last block. A client times out
+   * before the first DataNode does, and then excludes that one even if a later one is unreachable.
+   */
+  synchronized void recordFailedPipeline() {
+    LocatedBlock last = lastBlock;
+    if (last == null) {
+      return;
+    }
+    List<DatanodeInfo> targets = List.of(last.getLocations());
+    List<DatanodeInfo> unreachableTargets =
+        targets.stream().filter(monitor::isUnreachable).toList();
+    if (unreachableTargets.isEmpty()) {
+      targets.forEach(retryableNodes::remove);
+    } else {
+      retryableNodes.addAll(targets);
+      unreachableTargets.forEach(retryableNodes::remove);
+      unreachableNodes.addAll(unreachableTargets);
+    }
+  }
+
+  /** Returns the stream's {@code excludedNodes}, corrected by {@link #recordFailedPipeline}. */
+  synchronized List<DatanodeInfo> correctExclusions(List<DatanodeInfo> excludedNodes) {
+    unreachableNodes.removeIf(node -> !monitor.isUnreachable(node));
+    return Stream.concat(
+            excludedNodes.stream().filter(node -> !retryableNodes.contains(node)),
+            unreachableNodes.stream())
+        .toList();
+  }
+
+  /**
+   * Whether a repetition of this write may avoid a DataNode that has become suspect or unreachable.
+   */
   boolean hasAvoidableSuspect() {
-    return !status.isErasureCoded() && unsuspectedTargets.stream().anyMatch(monitor::isSuspect);
+    return !status.isErasureCoded()
+        && (unsuspectedTargets.stream().anyMatch(monitor::isSuspect)
+            || unconfirmedTargets.stream().anyMatch(monitor::isOnlyUnreachableNode));
   }
 
   /** Releases the last block at the NameNode, and refuses further ones. */

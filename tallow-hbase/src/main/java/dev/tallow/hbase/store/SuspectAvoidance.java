@@ -102,6 +102,13 @@ public final class SuspectAvoidance implements InvocationHandler, Closeable {
       case "addBlock" -> {
         return addBlock(method, arguments);
       }
+      case "abandonBlock" -> {
+        // The arguments begin with block and fileId.
+        FileUnderConstruction file = openFiles.getIfPresent(arguments[1]);
+        if (file != null) {
+          file.recordFailedPipeline();
+        }
+      }
       case "updatePipeline" -> {
         // The arguments begin with clientName, oldBlock, newBlock and newNodes.
         for (FileUnderConstruction file : openFiles.asMap().values()) {
@@ -125,11 +132,12 @@ public final class SuspectAvoidance implements InvocationHandler, Closeable {
     if (file == null) {
       return callNameNode(method, arguments);
     }
+    List<DatanodeInfo> streamExclusions = file.correctExclusions(failedNodes);
     return file.addBlock(
         excludedNodes -> {
           Object[] restricted = arguments.clone();
           restricted[EXCLUDED_NODES_INDEX] =
-              Stream.concat(excludedNodes.stream(), failedNodes.stream())
+              Stream.concat(excludedNodes.stream(), streamExclusions.stream())
                   .toArray(DatanodeInfo[]::new);
           return (LocatedBlock) Objects.requireNonNull(callNameNode(method, restricted));
         });

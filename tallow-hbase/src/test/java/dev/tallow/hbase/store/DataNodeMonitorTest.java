@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
@@ -29,6 +30,8 @@ import org.apache.hadoop.hdfs.protocol.SystemErasureCodingPolicies;
 import org.apache.hadoop.ipc.RemoteException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A NameNode that goes on offering a silent DataNode. */
 class DataNodeMonitorTest {
@@ -37,24 +40,36 @@ class DataNodeMonitorTest {
   private static final DatanodeInfo HEALTHY = createNode(2);
 
   private final Set<String> silentAddresses = ConcurrentHashMap.newKeySet();
+  private final Set<DatanodeInfo> unreachableNodes = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger probeCount = new AtomicInteger();
   private final List<DatanodeInfo> liveNodes = new ArrayList<>(List.of(SILENT, HEALTHY));
   private final List<ExtendedBlock> abandonedBlocks = new ArrayList<>();
   private short replication = 1;
   private ErasureCodingPolicy erasureCodingPolicy;
   private final DataNodeMonitor monitor =
-      new DataNodeMonitor(target -> !silentAddresses.contains(target.node().getXferAddr()));
-  private final ClientProtocol client =
-      Reflection.newProxy(
-          ClientProtocol.class,
-          new SuspectAvoidance(createNameNode(), new Configuration(false), monitor));
+      new DataNodeMonitor(
+          target -> !silentAddresses.contains(target.node().getXferAddr()),
+          target -> {
+            probeCount.incrementAndGet();
+            return !unreachableNodes.contains(target.node());
+          });
+  private final SuspectAvoidance avoidance =
+      new SuspectAvoidance(createNameNode(), new Configuration(false), monitor);
+  private final ClientProtocol client = Reflection.newProxy(ClientProtocol.class, avoidance);
 
   @AfterEach
   void endSuspicions() {
     silentAddresses.clear();
   }
 
-  @Test
-  void blockedWriteIsInterruptedAndRepeatedOnAnotherPipeline() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, true"})
+  void blockedWriteIsInterruptedAndRepeatedOnAnotherPipeline(
+      short replicationFactor, boolean isUnreachable) throws Exception {
+    replication = replicationFactor;
+    if (isUnreachable) {
+      unreachableNodes.add(SILENT);
+    }
     silentAddresses.add(SILENT.getXferAddr());
     CountDownLatch interrupted = new CountDownLatch(1);
 
@@ -147,6 +162,81 @@ class DataNodeMonitorTest {
   }
 
   @Test
+  void writeIsRepeatedWithoutTheUnreachableOneOfTwoDataNodes() throws IOException {
+    replication = 2;
+    waitForSuspicion(SILENT);
+
+    List<Integer> pipeline =
+        monitor.callWithFailover(
+            isRepetition -> {
+              List<Integer> ports = listPorts(addBlock());
+              unreachableNodes.add(SILENT);
+              return new DataNodeMonitor.Attempt<List<Integer>>() {
+                @Override
+                public List<Integer> call() throws InterruptedException {
+                  if (ports.contains(SILENT.getXferPort())) {
+                    Thread.sleep(TIMEOUT.toMillis());
+                  }
+                  return ports;
+                }
+
+                @Override
+                public boolean mayUseSuspect() {
+                  return avoidance.hasAvoidableSuspect(1);
+                }
+              };
+            });
+
+    assertThat(pipeline).containsExactly(2);
+  }
+
+  @Test
+  void suspectKeepsItsReplicaWhileItsTransferPortAnswers() throws IOException {
+    replication = 2;
+    waitForSuspicion(SILENT);
+    await().atMost(TIMEOUT).until(() -> probeCount.get() >= 2);
+    assertThat(listPorts(addBlock())).containsExactly(1, 2);
+    assertThat(avoidance.hasAvoidableSuspect(1)).isFalse();
+
+    waitUntilUnreachable(SILENT);
+    assertThat(listPorts(addBlock())).containsExactly(2);
+
+    unreachableNodes.clear();
+    await().atMost(TIMEOUT).until(() -> !monitor.isUnreachable(SILENT));
+    assertThat(monitor.isSuspect(SILENT)).isTrue();
+    assertThat(listPorts(addBlock())).containsExactly(1, 2);
+  }
+
+  @Test
+  void twoUnreachableDataNodesAreNotExcludedBeforeAPipelineFails() throws IOException {
+    replication = 3;
+    liveNodes.add(createNode(3));
+    waitUntilUnreachable(SILENT);
+    waitUntilUnreachable(HEALTHY);
+
+    LocatedBlock block = addBlock();
+    assertThat(listPorts(block)).containsExactly(1, 2, 3);
+    assertThat(listPorts(replaceBlock(block, createNode(3)))).containsExactly(3);
+  }
+
+  @Test
+  void failedPipelineIsAttributedToItsUnreachableDataNode() throws IOException {
+    replication = 2;
+    LocatedBlock block = addBlock();
+    waitUntilUnreachable(SILENT);
+
+    assertThat(listPorts(replaceBlock(block, HEALTHY))).containsExactly(2);
+  }
+
+  @Test
+  void failedPipelineIsNotAttributedToAReachableSuspect() throws IOException {
+    replication = 2;
+    waitForSuspicion(SILENT);
+
+    assertThat(listPorts(replaceBlock(addBlock(), HEALTHY))).containsExactly(1);
+  }
+
+  @Test
   void suspicionCostsAnErasureCodedBlockNoParity() throws IOException {
     erasureCodingPolicy =
         SystemErasureCodingPolicies.getByID(SystemErasureCodingPolicies.XOR_2_1_POLICY_ID);
@@ -194,7 +284,8 @@ class DataNodeMonitorTest {
                 slowestAnswers.countDown();
               }
               return true;
-            });
+            },
+            target -> true);
 
     // The second ping follows the verdict on the first.
     while (!slowestAnswers.await(100, TimeUnit.MILLISECONDS)) {
@@ -215,6 +306,20 @@ class DataNodeMonitorTest {
               monitor.checkRecentNodes();
               return monitor.isSuspect(node);
             });
+  }
+
+  private void waitUntilUnreachable(DatanodeInfo node) {
+    unreachableNodes.add(node);
+    waitForSuspicion(node);
+    await().atMost(TIMEOUT).until(() -> monitor.isUnreachable(node));
+  }
+
+  /** Makes the calls of a stream that attributes a failed pipeline to {@code excludedNode}. */
+  private LocatedBlock replaceBlock(LocatedBlock block, DatanodeInfo excludedNode)
+      throws IOException {
+    client.abandonBlock(block.getBlock(), 1, "/file", "client");
+    return client.addBlock(
+        "/file", "client", null, new DatanodeInfo[] {excludedNode}, 1, null, null);
   }
 
   private LocatedBlock addBlock() throws IOException {
