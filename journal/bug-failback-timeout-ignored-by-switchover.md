@@ -5,4 +5,4 @@
 - **Cause:** The command passed the default.
 - **Fix:** It passes the time that the rejoin has left.
 - **Cost:** None.
-- **Test:** none in the repository; the tester's script passes.
+- **Test:** `FailbackTimeoutTest.switchoverGetsTheRestOfTheTimeout`.

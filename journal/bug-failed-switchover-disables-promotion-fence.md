@@ -7,4 +7,4 @@
 - **Rejected:** only refusing the switchover before it stores a record. Tenants that already have one, and sources whose HBase ports the servers cannot reach, would stay unfenced. Also rejected: removing a fence whenever the catalog does not need it. After a rollback of the repository that makes a deposed site writable, so only numbers up to `lastFence` are removed.
 - **Remains:** a site that neither route reaches accepts writes, and the command says so. Only a lease could prevent that, and it would stop the source whenever the remote site is lost. A source that never gets its role also refuses to drop the tenant's tables.
 - **Cost:** A forced promotion can wait 30 s for the switchover and then 30 s for the drain. Format 6 has `fencing`. Each server lists the fences of the remote site every second once a tenant has had one.
-- **Test:** `ForcedPromotionTest.sourceThatOnlyItsAgentsReachIsFencedAndDrained`, and the tests of that class for the end of a fence.
+- **Test:** `ForcedPromotionTest.sourceThatOnlyItsAgentsReachIsFencedAndDrained`, and the tests of that class for the end of a fence. `DirectFencesTest` covers the servers' fence at either site, on a local file system.

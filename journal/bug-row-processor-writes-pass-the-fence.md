@@ -6,4 +6,4 @@
 - **Fix:** That hook checks each edit that no batch has admitted. No hook follows such a write, so a drain counts it as running until its call is answered or its thread has left the method.
 - **Remains:** a processor that leaves its `WALEdit` empty calls no hook at all, so its write is neither fenced nor logged.
 - **Cost:** One thread-local variable for each batch.
-- **Test:** `WriteFencesTest.drainWaitsForARowProcessorUntilItReturnsAndRefusesTheNext`.
+- **Test:** `WriteFencesTest.drainWaitsForARowProcessorUntilItReturnsAndRefusesTheNext`, and `RowProcessorFenceTest` on a real region.

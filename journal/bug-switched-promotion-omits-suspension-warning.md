@@ -6,4 +6,4 @@
 - **Fix:** A promotion of the remote site reads them for both kinds of tenant.
 - **Remains:** `switchover`, and a promotion of the source, print none.
 - **Cost:** None.
-- **Test:** none in the repository.
+- **Test:** `PromotionWarningsTest`.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.model.TenantId;
 import dev.tallow.plugin.source.ClusterFlags;
+import dev.tallow.plugin.source.PluginRecords;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
@@ -30,6 +31,17 @@ class ReadOnlyNamespacesTest {
     assertThat(describeObstacle("other")).isEmpty();
     new ClusterFlags(configuration).setDisabled(true);
     assertThat(describeObstacle("acme")).isEmpty();
+  }
+
+  @Test
+  void readOnlyRoleIsAnObstacleDespiteTheKillSwitch() throws IOException {
+    PluginRecords.storeRole(configuration, "acme", "1:STANDBY:1:REMOTE:");
+    PluginRecords.storeRole(configuration, "other", "1:PRIMARY:2:SOURCE:");
+    new ClusterFlags(configuration).setDisabled(true);
+
+    assertThat(describeObstacle("acme", "other").orElseThrow())
+        .contains("[acme] run at the remote site");
+    assertThat(describeObstacle("other")).isEmpty();
   }
 
   private Optional<String> describeObstacle(String... namespaces) throws IOException {

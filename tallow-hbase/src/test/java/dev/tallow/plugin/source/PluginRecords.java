@@ -51,4 +51,10 @@ public final class PluginRecords {
             encodedRegion, new byte[0], new byte[0], 1, 1, new WalOffset(file, 0), false);
     control.getServer(file.server()).addPresence(tenant + ".1", presence);
   }
+
+  /** Stores the first site record of {@code namespace}. */
+  public static void storeRole(Configuration configuration, String namespace, String recordText)
+      throws IOException {
+    new RoleStore(configuration).tryAppend(namespace, RoleStore.Entry.INITIAL, recordText, true);
+  }
 }
