@@ -161,8 +161,10 @@ final class PrimaryChecks {
     return Optional.ofNullable(image);
   }
 
-  void checkCatalog(CatalogState state) {
-    findImage(state);
+  /**
+   * A full that a new term restarts gets its site here, so this follows each coordinator's step.
+   */
+  void checkFullSites(CatalogState state) {
     Site primary = state.controls().getPrimary().getPrimarySite();
     for (Backup full : state.listRunningFulls()) {
       require(
@@ -170,6 +172,11 @@ final class PrimaryChecks {
           "FullHasOneSite",
           full.id());
     }
+  }
+
+  void checkCatalog(CatalogState state) {
+    findImage(state);
+    checkFullSites(state);
     PrimaryRecord record = state.controls().getPrimary();
     for (Term term : record.terms()) {
       long boundary = term.boundaryTime();

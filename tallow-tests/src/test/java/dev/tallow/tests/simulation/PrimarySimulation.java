@@ -159,7 +159,9 @@ final class PrimarySimulation {
   }
 
   private void runStep(PrimaryCoordinator coordinator) throws IOException {
-    if (coordinator.runOnce().kind() == Outcome.Kind.NEEDS_OPERATOR
+    Outcome outcome = coordinator.runOnce();
+    checks.checkFullSites(readCatalog());
+    if (outcome.kind() == Outcome.Kind.NEEDS_OPERATOR
         && !isCompromised
         && scheduler.drawBoolean(0.2)) {
       scheduler.count("needs operator");

@@ -105,7 +105,7 @@ final class SimulatedOperator {
     return simulation.spoolSwap.isDone()
         && simulation.repositorySwap.isDone()
         && error != null
-        && error.contains("'tallow release ");
+        && error.contains("the primary may have lost");
   }
 
   private void releaseHoldsAfterFaults() throws IOException {
