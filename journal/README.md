@@ -122,6 +122,8 @@ the [manual](../README.md#documentation) describes the present.
 
 ## Restore and revert
 
+- [Restores use the repository by default](restore-clones-default.md)
+- [A clone's extra cells](clone-extra-cells.md)
 - [Attributes that only the source accepts](restore-site-attributes.md)
 - [Restore speed](restore-speed.md)
 - [What grew with the size of a table](restore-large-tables.md)

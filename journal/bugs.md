@@ -4,9 +4,11 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 
 ## Open
 
-- [A master's backlog outlasted the NameNode's pause, and stopped capture](bug-master-backlog-outlasts-its-cause.md)
 - [A power loss's gap begins at a region's opening, before the writes that survived](bug-power-loss-gap-begins-at-an-opening.md)
 - [An unreadable table keeps the gaps of its tenant's other tables open](bug-unreadable-table-blocks-table-fulls.md)
+- [A cloned or restored MOB table loses its values (open)](bug-cloned-mob-table-loses-values.md)
+- [On a versioned SeaweedFS bucket, every commit log stops after about 1,000 names](bug-versioned-bucket-hangs-commits.md)
+- [A pause was lost if the spool was emptied right after it](bug-emptied-spool-ends-unseen-pause.md)
 
 ## Fixed
 
@@ -439,3 +441,83 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [With every agent down, a breach's webhook waited for an agent](bug-breach-alert-waits-for-agent.md)
 - [A failback warns of removed changes although no client made one](bug-failback-warns-without-change.md)
 - [A repair waited for the comparison slots of other tenants' fulls](bug-repair-waits-for-comparison-slot.md)
+- [Abandoned writes made the NameNode refuse HBase's WALs](bug-abandoned-writes-abort-hbase.md)
+- [Leaving FIFO compaction deleted live puts at the source](bug-alter-from-fifo-loses-puts.md)
+- [An alter of a clone uncovered deleted and overwritten cells](bug-alter-uncovers-deleted-and-overwritten-cells.md)
+- [`repository copy --as-of` ran out of memory](bug-as-of-copy-exhausts-heap.md)
+- [`repository copy --as-of` succeeded without the tenants whose versions had expired](bug-as-of-copy-omits-tenants-silently.md)
+- [A bulk load into a clone brought overwritten values back](bug-bulk-load-uncovers-overwritten-values.md)
+- [A clock that was ahead hid the new primary's writes](bug-clock-skew-hides-writes-at-new-primary.md)
+- [A clone under an older plugin lost puts](bug-clone-before-plugin-upgrade-loses-puts.md)
+- [A clone exceeded a region limit that its source fitted](bug-clone-exceeds-region-limit.md)
+- [A restore by cloning completed with a corrupt block](bug-clone-restore-completes-with-corrupt-block.md)
+- [A colon in `node.name` stopped the recovery points of idle tenants](bug-colon-in-node-name-stalls-idle-tenants.md)
+- [Concurrent folds of compressible frames exhausted a server's heap at every start](bug-concurrent-folds-exhaust-server-heap.md)
+- [Overlapping repairs deleted a parity group](bug-concurrent-repair-deletes-parity.md)
+- [A conditional write read an overwritten value of a clone](bug-conditional-write-reads-overwritten-value.md)
+- [The second copy deleted a kept or held full without `--accept-loss`](bug-copy-accepts-lowered-keep-count.md)
+- [A cut during an offline promotion lacked the source's writes](bug-cut-during-offline-promotion-lacks-writes.md)
+- [The full of a damaged primary made the intact backups suspect](bug-damaged-primary-disproves-backups.md)
+- [The unsent log of a deposed primary was confirmed and dropped](bug-deposed-primary-log-is-dropped.md)
+- [`backup drops` hid a restorable time while another table had a gap](bug-drops-hides-restorable-time.md)
+- [The source's id was healthy and current after a promotion](bug-earlier-id-is-healthy-after-promotion.md)
+- [An erasure succeeded, and left the tenant's rows readable](bug-erase-leaves-fenced-remote-copy.md)
+- [Excluded namespaces filled the heap while capture waited](bug-excluded-namespaces-fill-heap.md)
+- [An export deleted another program's `_temporary` directory](bug-export-deletes-foreign-temporary-directory.md)
+- [An export to a full local disk never ended](bug-export-to-full-disk-never-fails.md)
+- [After a start on a copy from before a failback, the tenant stayed promoted](bug-failback-after-copy-stays-promoted.md)
+- [`failback --timeout` did not apply to its switchover](bug-failback-timeout-ignored-by-switchover.md)
+- [One failed switchover left every later promotion without a fence](bug-failed-switchover-disables-promotion-fence.md)
+- [A fenced site with a missing store file could not rejoin](bug-fenced-source-with-missing-file-cannot-fail-back.md)
+- [A forced promotion followed a growing log for ever](bug-forced-promotion-never-ends-under-writes.md)
+- [A group log that was missing for 2 s stayed unreadable](bug-group-log-put-back-stays-hidden.md)
+- [The held copy of a dropped namespace could not be promoted after a switchover](bug-held-copy-of-switched-tenant-cannot-be-promoted.md)
+- [One history request ended a server](bug-history-of-long-qualifiers-crashes-servers.md)
+- [A stale tombstone masked increments and appends](bug-increment-masked-after-switchover.md)
+- [Invalid switchover and export requests got status 500](bug-invalid-requests-return-500.md)
+- [`--keep-copy` during a rejoin reported a sync point that the source lacked](bug-keep-copy-during-rejoin-reports-false-sync-point.md)
+- [After a key rotation, a lost repository made Tallow back up the stale standby](bug-key-rotation-invalidates-site-records.md)
+- [One lost HDFS block stopped the second copy](bug-lost-block-in-audit-log-stops-second-copy.md)
+- [One flipped bit in a pack and a server's crash lost a reported cut](bug-lost-pack-loses-confirmed-cut.md)
+- [A master's backlog outlasted the NameNode's pause, and stopped capture](bug-master-backlog-outlasts-its-cause.md)
+- [One tenant's missing key stopped the other tenants' promotions, holds and backups](bug-missing-key-blocks-other-promotions.md)
+- [New namespaces at the remote site got no backup after an exercise](bug-new-namespace-unprotected-after-switchover-and-promotion.md)
+- [An offline promotion accepted a source that its rejoin had not loaded](bug-offline-promotion-accepts-unloaded-source.md)
+- [A reload deleted the only copy of the newest writes](bug-older-copy-overwrites-newer-standby.md)
+- [A power loss after a standby's split lost rows below the sync point](bug-power-loss-after-split-loses-standby-rows.md)
+- [A promotion during a switchover's activation lost writes](bug-promote-during-activation-loses-writes.md)
+- [Promoting the old primary during a drain left no site writable](bug-promote-during-drain-leaves-no-writable-site.md)
+- [A promotion reported no loss for a standby with a corrupt block](bug-promotion-accepts-corrupt-block.md)
+- [Promoting the source during a rejoin dropped the promoted writes, and printed a bound of seconds](bug-promotion-during-rejoin-loses-promoted-writes.md)
+- [A failback doubled a tenant's quota usage](bug-rejoin-snapshots-exceed-space-quota.md)
+- [A cap breach at the remote site sent no alert](bug-remote-cap-breach-sends-no-alert.md)
+- [With many standbys, the remote capture trailed by minutes](bug-remote-capture-trails-with-many-standbys.md)
+- [The MOB cleaner removed the links of a renamed table](bug-renamed-mob-table-loses-values.md)
+- [A historical file hid an import that was repeated after a revert](bug-repeated-import-hidden-in-historical-file.md)
+- [Repeating `promote` erased a switched tenant's loss bound](bug-repeated-promote-erases-loss-bound.md)
+- [A restored snapshot made the next switchover report a standby loss](bug-restored-snapshot-gives-false-standby-loss.md)
+- [A revert's read spun the source's RPC handlers](bug-revert-spins-source-handlers.md)
+- [A fenced site acknowledged writes of `processRowsWithLocks`](bug-row-processor-writes-pass-the-fence.md)
+- [On S3, deleting folded packs stopped a server's recovery points](bug-s3-pack-deletion-stalls-group-commits.md)
+- [Samples occupied every RPC handler during a slow WAL roll](bug-samples-exhaust-rpc-handlers.md)
+- [A silent source blocked other tenants' promotions](bug-silent-source-blocks-promotions.md)
+- [A slow group commit, or one of unknown outcome, reloaded intact standbys](bug-slow-commit-reloads-standby.md)
+- [With HA, a slow NameNode executed none of Tallow's calls](bug-slow-namenode-executes-no-call.md)
+- [Unread responses filled a server's heap](bug-stalled-history-clients-stop-server.md)
+- [A standby's tombstones put the tenant over its space quota](bug-standby-tombstones-exceed-space-quota.md)
+- [An export to a silent HDFS blocked every restore](bug-stuck-export-blocks-restores.md)
+- [Wrong suspicions left a confirmed object with one replica](bug-suspicions-leave-one-replica.md)
+- [The promotion of a switched tenant omitted the warnings about suspended attributes](bug-switched-promotion-omits-suspension-warning.md)
+- [A switchover stopped all writes for its timeout if the target's capture was stalled](bug-switchover-drains-although-target-capture-is-stalled.md)
+- [A requested full did not start again after a switchover](bug-switchover-drops-requested-full.md)
+- [The switchover's dry run approved a tenant that could not switch over](bug-switchover-dry-run-misses-obstacles.md)
+- [A switchover never ended if its namespace was dropped](bug-switchover-of-dropped-tenant-never-ends.md)
+- [A switchover made a standby with a missing file the primary](bug-switchover-promotes-standby-with-missing-file.md)
+- [A reported sync point went back over the tenant's idle time](bug-sync-point-goes-back-after-fold.md)
+- [`tenant remove` broke the chain of a tenant that ran at the remote site](bug-tenant-remove-breaks-chain-of-remote-primary.md)
+- [A tenant's token read a switchover's exception](bug-tenant-token-sees-switchover-exception.md)
+- [`uninstall` made a standby at the source writable](bug-uninstall-ignores-remote-primary.md)
+- [A put that skipped the WAL was never swept](bug-unlogged-ttl-put-is-never-swept.md)
+- [`verify --deep` passed while the stored catalog or key was corrupt](bug-verify-passes-on-corrupt-catalog.md)
+- [After a WAL stall, RPC handlers spun for ever](bug-wal-stall-leaves-handlers-spinning.md)
+- [One silent DataNode of two stopped every recovery point for over 30 s](bug-silent-datanode-of-two-stops-recovery-points.md)

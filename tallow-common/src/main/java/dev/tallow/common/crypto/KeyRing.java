@@ -243,7 +243,7 @@ public final class KeyRing {
     boolean hasIntactCopy = false;
     for (ObjectStore.Entry copy : Lists.reverse(listCopies(scope))) {
       String name = directory + copy.name();
-      byte[] wrapped = store.read(name);
+      byte[] wrapped = readAvailableCopy(scope, copy);
       if (masterKeys
           .get()
           .unwrap(wrapped, scope)

@@ -295,7 +295,7 @@ class RepositoryCopierTest {
             source,
             "read",
             name -> {
-              if (name.equals(path)) {
+              if (name.equals(path) || name.matches("keys/.*/000001")) {
                 throw new UnreadableObjectException(name, new IOException("no live DataNode"));
               }
             });

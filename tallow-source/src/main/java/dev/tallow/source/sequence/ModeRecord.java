@@ -32,6 +32,16 @@ public final class ModeRecord {
     queue.setMode(mode);
   }
 
+  /**
+   * Notices a queue that was emptied. It may have lost a change of its mode before this process saw
+   * that, and then has the mode that was last checked.
+   */
+  void observeState(SpoolState state) {
+    if (state.tenant() == null) {
+      lastChecked = null;
+    }
+  }
+
   /** Gives {@code queue} the recorded mode. Reads the record only if the queue's has changed. */
   void restoreMode(TenantSpool queue) throws IOException {
     SpoolState state = queue.getState();

@@ -220,8 +220,7 @@ public final class Sequencer implements CaptureClock {
             || request != null
             || queue.isFrameDue(limit)
             || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
-    boolean sealed = true;
-    while (sealed && register(tenant, queue, timeline, limit, memory.identity)) {
+    for (boolean sealed = true; sealed && register(tenant, queue, timeline, limit, memory); ) {
       memory.modeRecord.restoreMode(queue);
       sealed = sealNext(tenant, queue, timeline, view.getCollectedTo(tenant), limit, due, interval);
     }
@@ -277,11 +276,12 @@ public final class Sequencer implements CaptureClock {
    * Gives a namespace a tenant id if it exists, or has a drop to seal; returns whether it has one.
    */
   private boolean register(
-      String tenant, TenantSpool queue, Timeline timeline, long limit, TenantIdentity identity)
+      String tenant, TenantSpool queue, Timeline timeline, long limit, TenantState memory)
       throws IOException {
+    memory.modeRecord.observeState(queue.getState());
     return queue.getState().tenant() != null
         || (SelectionSettings.isIncluded(settings.get(), tenant)
-            && identity.registerTenant(queue, timeline, namespaces.contains(tenant), limit));
+            && memory.identity.registerTenant(queue, timeline, namespaces.contains(tenant), limit));
   }
 
   /** Returns whether it sealed a segment. */

@@ -63,6 +63,29 @@ class SpoolSwapScenarioTest {
   }
 
   @ParameterizedTest
+  @ValueSource(longs = {0, 25_000})
+  void pauseThatNoAgentSawOutlastsTheSpool(long copyMillis) {
+    Simulation.run(
+        SCENARIO,
+        simulation -> {
+          Scheduler scheduler = simulation.scheduler;
+          simulation.onceExcluded.add(TENANT);
+          if (copyMillis > 0) {
+            scheduler.schedule(copyMillis, simulation.spoolSwap::takeCopy);
+          }
+          scheduler.schedule(
+              30_000,
+              () -> {
+                setMode(simulation, Mode.PAUSED);
+                simulation.spoolSwap.swapStore(simulation.cluster::restoreServerRecords);
+              });
+          scheduler.schedule(
+              79_000,
+              () -> assertThat(openQueue(simulation).refresh().mode()).isEqualTo(Mode.PAUSED));
+        });
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void pauseOutlastsADropOrAnExclusion(boolean dropsNamespace) {
     Simulation.run(
