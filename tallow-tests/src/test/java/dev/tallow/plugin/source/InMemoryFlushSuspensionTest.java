@@ -29,6 +29,7 @@ import org.apache.hadoop.hbase.client.Increment;
 import org.apache.hadoop.hbase.client.Mutation;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RowMutations;
+import org.apache.hadoop.hbase.coprocessor.ObserverContextImpl;
 import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.CompactingMemStore;
 import org.apache.hadoop.hbase.regionserver.HRegion;
@@ -150,11 +151,19 @@ class InMemoryFlushSuspensionTest {
             resources);
     RegionObserver plugin =
         site == Site.SOURCE ? new RegionHooks(region, null) : new StandbyRegionObserver();
+    // The standby's hook asks the master for the fence, and a local region has no connection.
+    var serverContext =
+        ObserverContextImpl.createAndPrepare(
+            RowProcessorFenceTest.createEnvironment(
+                region, LocalRegions.createConfiguration(directory)));
     RegionObserver defaults = new RegionObserver() {};
     RegionObserver observer =
         Reflection.newProxy(
             RegionObserver.class,
             (proxy, hook, arguments) -> {
+              if (hook.getName().equals("preWALAppend")) {
+                arguments[0] = serverContext;
+              }
               Object result =
                   hook.invoke(
                       FORWARDED_HOOKS.contains(hook.getName()) ? plugin : defaults, arguments);

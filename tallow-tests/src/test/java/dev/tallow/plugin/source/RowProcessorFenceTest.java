@@ -76,7 +76,7 @@ class RowProcessorFenceTest {
     new RoleStore(configuration)
         .tryAppend("default", RoleStore.Entry.INITIAL, "1:FENCED:1:REMOTE:", true);
     ObserverContext<RegionCoprocessorEnvironment> serverContext =
-        ObserverContextImpl.createAndPrepare(createEnvironment());
+        ObserverContextImpl.createAndPrepare(createEnvironment(region, configuration));
     RegionObserver standby = new StandbyRegionObserver().getRegionObserver().orElseThrow();
     standby.preOpen(serverContext);
     LocalRegions.loadObserver(
@@ -94,7 +94,8 @@ class RowProcessorFenceTest {
   }
 
   /** The environment of a local region has no server, whose configuration locates the role. */
-  private RegionCoprocessorEnvironment createEnvironment() {
+  static RegionCoprocessorEnvironment createEnvironment(
+      HRegion region, Configuration configuration) {
     NamespaceDescriptor namespace = NamespaceDescriptor.create("default").build();
     return Reflection.newProxy(
         RegionCoprocessorEnvironment.class,

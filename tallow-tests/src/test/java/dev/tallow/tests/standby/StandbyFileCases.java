@@ -227,6 +227,7 @@ interface StandbyFileCases {
         }
         assertThat(cluster.scrubTable("default", "inventory")).isEmpty();
       }
+      admin.deleteSnapshot("inventory");
 
       table.put(new Put(MOB).addColumn(family.getName(), MOB, MOB));
       admin.flush(name);
