@@ -1,0 +1,32 @@
+# Review of the checks that changed with format 6
+
+An independent reviewer (a model) read the diff of every modified or deleted test, simulation, checker and fixture from 86d1aa0c to bba3d331. It wrote none of those changes, and ran no test. Most new tests were not read.
+Nothing under `tallow-tests/src/test/released`, `tools/` or `.ci/` changed, nor did a pom. No existing seed, seed count or timeout changed.
+
+## Checks that became weaker
+
+| check | change | state at bba3d331 |
+| --- | --- | --- |
+| `PowerLossIT`, with hsync | It waits for the tenant's marker before the crash, so nothing covered a crash after the first overriding write. | Restored by `UnsyncedWritesTest`, which requires `FSYNC_WAL` until the marker exists. No cluster test shows that sync. |
+| `DataNodeMonitorTest` | The tests with two DataNodes got a replication factor of 1, which hid [a regression](bug-silent-datanode-of-two-stops-recovery-points.md). | Restored: the product is fixed, and the blocked write also runs with a factor of 2. There, the data transfer port must be silent too. |
+| `PrimaryChecks`, `FullHasOneSite` | A restarted full got its site up to four ticks late. | Restored: the check also follows each step of a coordinator. |
+| `SimulatedOperator` | After seed 35 failed, it released any kept standby once both stores were replaced. | Narrowed to [the one false alarm](bug-older-copy-overwrites-newer-standby.md). That still exempts a standby from catching up by itself, by design, and the README says so. |
+| `SwitchoverCase` | The forced promotion runs with the link down and an unsent row, and has more assertions. | A harder fault, but it replaced the case with the link up. `FencedErasureCase` has that only towards the source, and without rows. A second promotion would restore it. |
+| `CloneRestoreIT` | It sets `restore.clones`, so it still clones. The remote site now has quotas enabled. | The assertions are the same, but no cluster test clones without quotas, which is HBase's default. The test of the region limit needs its own cluster to restore that. |
+
+## Other changed checks
+
+| check | change | judgement |
+| --- | --- | --- |
+| `MonitoringIT` | The standby must keep its 4 rows after a mismatch, and has 14 only after a release. | Follows a deliberate change. |
+| `LateDeletionTest` | The stopped erasure must also fail. | Stricter. |
+| `SharedFailoverProxyProviderTest` | The 5 s are asserted on the proxy's connection, and the configuration must keep 120 s. | Follows a deliberate change, with the same limit. |
+| `GroupLogTest`, `GroupLogFaultTest`, `PackDamage` | They delete a pack's copy before they damage the pack. A commit has one more `create`. | As strict. The simulation never damages only one of the two; `LostObjectTest` does. |
+| The expected failure for a lost frame, in `GroupLogFaultTest` | Replaced by `LostObjectTest.framesSurviveAMissingPack`. | Stricter: the frame is not sent again. |
+| The expected failure for an unsent log, in `SiteLogTest` | Replaced by tests in `ForcedPromotionTest` and `SwitchoverCase`. | Follows the design, which stores that log beside the tenant's. They also require a restore. |
+| `SpoolSwapScenarioTest` | One of two new cases became an expected failure. | Its timing and assertion are unchanged. [The bug](bug-emptied-spool-ends-unseen-pause.md) is open, and in the README. |
+| `SnapshotClonerTest` | It sets `restore.clones`. | As strict. No other test reached the threshold for cloning; a benchmark with a table of 1 GB now needs that setting to clone. |
+| `RecordWriterTest`, `GroupChecks`, `RestoreFaultTest`, `RepositoryCopierTest`, `StandbyFileCases`, `TimelineViewTest`, `CompletedStepTest` | An expected failure must pass; more cases, faults or assertions. | Stricter. |
+| `ThrottledCopyIT` | Two more snapshots, and compacted files are archived every second. | As strict. |
+| `PrimarySiteModel` | The new check of a standby always succeeds. | As strict, but the simulation injects no fault into that call. |
+| `InMemoryFlushSuspensionTest`, `SiteLogTestBase`, `StandbyProtectionTestBase` and the others | Moved set-up, new stubs and arguments. | No assertion changed. |
