@@ -1,6 +1,6 @@
 # A reload deleted the only copy of the newest writes
 
-- **Found by** independent testers (models), in three ways: servers started on the second copy after the source was lost; a lost group log with a lost source; and a full of a primary that had lost a store file.
+- **Found by** independent testers (models), in three ways: servers started on the second copy after the source was lost; a lost group log with a lost source (`lost-group-log-overwrites-intact-standby`); and a full of a primary that had lost a store file.
 - **Symptom.** Within seconds, and before any command, the intact standby was reloaded from an older cut or from the damaged primary.
 - **Cause.** Every detector requested a baseline, and the load trusted the catalog. Only a requested promotion compared the copy with the cut, and it used the older catalog's watermark.
 - **Fix.** Each baseline passes `ReloadGuard`, which reads the standby's own mark. A copy that is beyond every chain, or that a full has contradicted, gets a `CopyConflict` in the catalog.

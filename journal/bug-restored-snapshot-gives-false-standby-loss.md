@@ -5,4 +5,4 @@
 - **Cause:** The restore removed files that the stores' lists still had, so the next opening marked the table as damaged.
 - **Fix:** The master deletes the lists of the disabled table before the restore.
 - **Cost:** A file that vanishes between the restore and the next opening is not noticed by its list.
-- **Test:** the tester's script passes.
+- **Test:** `StandbyFileCases.onlyAnUnexplainedRemovalOfAFileIsALoss`.

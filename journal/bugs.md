@@ -9,6 +9,8 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A cloned or restored MOB table loses its values (open)](bug-cloned-mob-table-loses-values.md)
 - [On a versioned SeaweedFS bucket, every commit log stops after about 1,000 names](bug-versioned-bucket-hangs-commits.md)
 - [A pause was lost if the spool was emptied right after it](bug-emptied-spool-ends-unseen-pause.md)
+- [A server's clock error during a promotion outlasts its correction](bug-server-clock-error-stops-promoted-backups.md)
+- [A RegionServer's lead of milliseconds makes net changes wait for their backfill](bug-small-clock-lead-defeats-net-changes.md)
 
 ## Fixed
 

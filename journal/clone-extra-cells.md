@@ -3,7 +3,7 @@
 ## Problem
 
 A standby's files have overwritten versions, deleted puts and stale tombstones. Release 0.5.0 hid them from a clone's users in three hooks, each for one kind of request and by the store's present state.
-Testers found three paths around those hooks: [a bulk load](bug-bulk-load-uncovers-overwritten-values.md), [an alter](bug-alter-uncovers-deleted-and-overwritten-cells.md) and [a conditional write](bug-conditional-write-reads-overwritten-value.md).
+Independent testers (models) found three paths around those hooks: [a bulk load](bug-bulk-load-uncovers-overwritten-values.md), [an alter](bug-alter-uncovers-deleted-and-overwritten-cells.md) and [a conditional write](bug-conditional-write-reads-overwritten-value.md).
 
 ## Options
 
