@@ -523,3 +523,4 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [`verify --deep` passed while the stored catalog or key was corrupt](bug-verify-passes-on-corrupt-catalog.md)
 - [After a WAL stall, RPC handlers spun for ever](bug-wal-stall-leaves-handlers-spinning.md)
 - [One silent DataNode of two stopped every recovery point for over 30 s](bug-silent-datanode-of-two-stops-recovery-points.md)
+- [The end of one bulk load failed another's inspection](bug-concurrent-load-closes-inspection.md)

@@ -6,6 +6,8 @@ import java.io.InterruptedIOException;
 import java.security.PrivilegedExceptionAction;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
@@ -13,6 +15,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.CompoundConfiguration;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
 import org.apache.hadoop.hbase.io.hfile.HFile;
@@ -68,8 +71,7 @@ public final class LoadedFamilies {
           List<T> results = new ArrayList<>();
           for (Pair<byte[], String> file : files) {
             Path path = new Path(file.getSecond());
-            // A cached instance would outlive the request's user.
-            try (FileSystem fileSystem = FileSystem.newInstance(path.toUri(), configuration);
+            try (FileSystem fileSystem = openFileSystem(path, configuration);
                 HFile.Reader reader =
                     HFile.createReader(
                         fileSystem, path, CacheConfig.DISABLED, true, configuration)) {
@@ -84,6 +86,22 @@ public final class LoadedFamilies {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while reading the files of a bulk load");
     }
+  }
+
+  /**
+   * Bypasses Hadoop's cache, which also lists the result of {@link FileSystem#newInstance}. A
+   * cached instance would outlive the request's user, and HBase closes all of that user's instances
+   * when another of its loads ends.
+   */
+  private static FileSystem openFileSystem(Path path, Configuration configuration)
+      throws IOException {
+    String scheme =
+        Objects.requireNonNullElse(
+            path.toUri().getScheme(), FileSystem.getDefaultUri(configuration).getScheme());
+    return path.getFileSystem(
+        new CompoundConfiguration()
+            .add(configuration)
+            .addStringMap(Map.of("fs." + scheme + ".impl.disable.cache", "true")));
   }
 
   private static Optional<String> findMismatch(byte[] family, HFile.Reader reader) {

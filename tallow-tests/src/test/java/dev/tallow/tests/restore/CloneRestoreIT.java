@@ -74,6 +74,8 @@ class CloneRestoreIT {
           new ClusterSpec()
               .withSiteProperty(Site.REMOTE, "hbase.quota.enabled", "true")
               .withSetting("full.snapshot-pause", "1s")
+              // After a promotion, a new namespace of the remote site would become a tenant.
+              .withSetting("namespaces.exclude", "limited")
               .withSetting("restore.clones", "true")
               .withSetting("restore.snapshot-interval", "2s")
               .withSetting(CAP, NO_CAP));
