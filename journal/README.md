@@ -161,6 +161,7 @@ the [manual](../README.md#documentation) describes the present.
 
 ## Speed, cost and past runs
 
+- [What the fixes with format 6 cost](cost-of-fixes-format-6.md)
 - [The large profiles and the fault campaign, up to release 0.2.0](scale-0.2.0.md)
 - [The reference conditions on separate machines](scale-reference-conditions.md)
 - [The 36-hour outage in the `compressed` profile](catch-up-36-hours.md)
