@@ -39,5 +39,4 @@ All four have one cause: a stored tombstone does not say whether the source has 
 ## Open
 
 - A baseline omits a tombstone that an earlier one covers. If a purge that was selected between the two is logged after the baseline, the standby lacks the live one.
-- A deposed applier's late write can replace a store's purge by its previous one.
 - A region reads all purges of its table, once, at its first backdated write under a tombstone.

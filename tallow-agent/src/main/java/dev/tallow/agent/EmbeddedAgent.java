@@ -127,7 +127,7 @@ public final class EmbeddedAgent implements Closeable {
         CapturePipeline.start(
             context,
             spool,
-            resources.register(new HBaseWalSource(site, spoolUri)),
+            resources.register(new HBaseWalSource(site, spoolUri).atRemoteSite()),
             () -> settings.get().get(SelectionSettings.INCLUDE));
     SpoolService.startCollection(context, spool);
     SpoolAlerts.startEmbedded(context);

@@ -76,6 +76,7 @@ public final class NamespaceSettingsConverter {
     properties.remove(Fence.PROPERTY);
     properties.remove(Fence.FROZEN_BRANCH_PROPERTY);
     properties.remove(Fence.STALE_TIMESTAMP_PROPERTY);
+    properties.remove(Fence.PURGED_SEQUENCE_ID_PROPERTY);
   }
 
   /**

@@ -3,10 +3,17 @@ package dev.tallow.hbase.snapshot;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.resolve.CellResolver;
+import dev.tallow.hbase.HBaseSite;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.TableDescriptor;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 
@@ -14,15 +21,33 @@ import org.apache.hadoop.hbase.util.CommonFSUtils;
 public final class UncoveredCells {
   private UncoveredCells() {}
 
-  /** Throws {@link java.io.FileNotFoundException}, also from the cursor, if a file is missing. */
+  /**
+   * Omits the puts under a former standby's stale tombstones, which the log lacks. Throws {@link
+   * java.io.FileNotFoundException}, also from the cursor, if a file is missing.
+   */
   public static CellCursor openCursor(
-      Configuration configuration,
+      HBaseSite site,
+      boolean isRemoteSite,
       TableName table,
       String encodedRegion,
       List<String> fileNames,
       Operation.UncoverCells change,
       long ttlTime)
       throws IOException {
+    Configuration configuration = site.getConfiguration();
+    TableDescriptor descriptor =
+        TableDescriptorBuilder.newBuilder(table)
+            .setColumnFamily(
+                ColumnFamilyDescriptorBuilder.newBuilder(change.before().name())
+                    .setKeepDeletedCells(
+                        KeepDeletedCells.valueOf(change.before().keepDeleted().name()))
+                    .build())
+            .build();
+    Predicate<Cell> staleTombstones =
+        StaleTombstoneReader.selectTombstones(
+            StaleTombstoneReader.findTombstones(site, isRemoteSite, descriptor),
+            descriptor,
+            change.range());
     String family = Bytes.toString(change.after().name());
     SnapshotFiles files =
         new SnapshotFiles(
@@ -32,7 +57,8 @@ public final class UncoveredCells {
             encodedRegion,
             change.range(),
             fileNames.stream().map(name -> family + "/" + name).toList());
-    CellCursor raw = RegionCursor.open(files, change.range());
+    CellCursor raw =
+        RegionCursor.open(files, change.range(), staleTombstones, /* isRemoteSite= */ false);
     return MobCursor.ofLog(CellResolver.selectUncovered(raw, change, ttlTime), files);
   }
 }

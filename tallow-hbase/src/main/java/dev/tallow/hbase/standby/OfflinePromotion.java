@@ -97,7 +97,7 @@ public final class OfflinePromotion implements Closeable {
       if (fence != null && !fence.promoted()) {
         try (StandbyReplica replica = source.claim(tenant, fence.epoch() + 1)) {
           // Only the repository has a closer bound of the stale tombstones.
-          replica.promote(null, now);
+          replica.promote(null, StandbyReplica.UNKNOWN_STALE_TIMESTAMP);
         }
       }
       Term term =

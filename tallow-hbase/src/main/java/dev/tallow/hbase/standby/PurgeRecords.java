@@ -16,7 +16,7 @@ record PurgeRecords(HBaseSite site, String namespace) {
 
   /** {@code purges} are in commit order. */
   void addPurges(String table, List<Purge> purges) throws IOException {
-    AppliedPurge.writeAll(
+    AppliedPurge.advanceAll(
         site.getConnection(),
         qualify(table),
         purges.stream().map(PurgeRecords::convertPurge).toList());

@@ -75,6 +75,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
   private final ClockVerifier clockVerifier;
   private final SharedRead<Set<String>> serverListing = new SharedRead<>(this::readServers);
   private final Map<String, ServerCache> caches = new ConcurrentHashMap<>();
+  private volatile boolean isRemoteSite;
 
   /**
    * What need not be read again about one server.
@@ -125,6 +126,12 @@ public final class HBaseWalSource implements WalSource, Closeable {
                     stream ->
                         new StreamReader(
                             cluster, stream.server(), getCache(stream.server()).epochs())));
+  }
+
+  /** Every table at that site may have been a standby. */
+  public HBaseWalSource atRemoteSite() {
+    isRemoteSite = true;
+    return this;
   }
 
   public Borrower createBorrower() {
@@ -408,7 +415,8 @@ public final class HBaseWalSource implements WalSource, Closeable {
     BulkLoadReference store = BulkLoadReference.parse(reference);
     return CellCursors.map(
         UncoveredCells.openCursor(
-            cluster.configuration(),
+            site,
+            isRemoteSite,
             store.table(),
             store.encodedRegion(),
             store.listFileNames(),

@@ -7,8 +7,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.CompareOperator;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.TableNotFoundException;
+import org.apache.hadoop.hbase.client.CheckAndMutate;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
@@ -44,8 +47,35 @@ public record AppliedPurge(
         && (minRetainedTimestamp == Long.MAX_VALUE || timestamp < minRetainedTimestamp);
   }
 
+  /** For a {@code table} that has no record yet. */
   public static void writeAll(Connection connection, TableName table, List<AppliedPurge> purges)
       throws IOException {
+    try (Table records = connection.getTable(SourcePeerFilter.RECORD_TABLE)) {
+      records.put(createPuts(table, purges));
+    }
+  }
+
+  /** Replaces only earlier purges, because the write of a deposed applier can arrive late. */
+  public static void advanceAll(Connection connection, TableName table, List<AppliedPurge> purges)
+      throws IOException {
+    List<CheckAndMutate> creations = new ArrayList<>();
+    List<CheckAndMutate> replacements = new ArrayList<>();
+    for (Put put : createPuts(table, purges)) {
+      // The values of one store sort by their commit times.
+      byte[] value = CellUtil.cloneValue(put.get(COLUMN, COLUMN).get(0));
+      creations.add(CheckAndMutate.newBuilder(put.getRow()).ifNotExists(COLUMN, COLUMN).build(put));
+      replacements.add(
+          CheckAndMutate.newBuilder(put.getRow())
+              .ifMatches(COLUMN, COLUMN, CompareOperator.GREATER, value)
+              .build(put));
+    }
+    try (Table records = connection.getTable(SourcePeerFilter.RECORD_TABLE)) {
+      records.checkAndMutate(creations);
+      records.checkAndMutate(replacements);
+    }
+  }
+
+  private static List<Put> createPuts(TableName table, List<AppliedPurge> purges) {
     List<Put> puts = new ArrayList<>();
     for (AppliedPurge purge : purges) {
       byte[] store = Bytes.add(encode(purge.family), encode(purge.startRow), encode(purge.endRow));
@@ -61,15 +91,26 @@ public record AppliedPurge(
               .addColumn(COLUMN, COLUMN, value.array())
               .setDurability(Durability.FSYNC_WAL));
     }
-    try (Table records = connection.getTable(SourcePeerFilter.RECORD_TABLE)) {
-      records.put(puts);
-    }
+    return puts;
   }
 
   public static List<AppliedPurge> readAll(Connection connection, TableName table)
       throws IOException {
+    return readRows(connection, formatPrefix(table));
+  }
+
+  /** Returns the greatest sequence id that a purge in {@code namespace} covers, or zero. */
+  public static long readMaxSequenceId(Connection connection, String namespace) throws IOException {
+    return readRows(connection, formatPrefix(namespace)).stream()
+        .mapToLong(AppliedPurge::maxSequenceId)
+        .max()
+        .orElse(0);
+  }
+
+  private static List<AppliedPurge> readRows(Connection connection, String prefix)
+      throws IOException {
     List<AppliedPurge> purges = new ArrayList<>();
-    for (Result row : scanRows(connection, formatPrefix(table))) {
+    for (Result row : scanRows(connection, prefix)) {
       ByteBuffer value = ByteBuffer.wrap(row.value());
       purges.add(
           new AppliedPurge(

@@ -28,6 +28,12 @@ public record Fence(long incarnation, long epoch, String session, boolean promot
    */
   public static final String STALE_TIMESTAMP_PROPERTY = "tallow.standby.max-stale-timestamp";
 
+  /**
+   * The namespace property of a former standby: the greatest sequence id of its recorded purges.
+   * Its clients write above that id.
+   */
+  public static final String PURGED_SEQUENCE_ID_PROPERTY = "tallow.standby.max-purged-sequence-id";
+
   /** The space limits of a new primary, until its stale tombstones are compacted. */
   public static final String SPACE_LIMITS_PROPERTY = "tallow.deferred.space-limits";
 

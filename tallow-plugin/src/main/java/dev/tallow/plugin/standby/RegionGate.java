@@ -159,7 +159,8 @@ final class RegionGate {
     } else if (tombstoneGuard == null || !tombstoneGuard.usesSource(source)) {
       StaleTombstoneGuard guard =
           new StaleTombstoneGuard((HRegion) region.getRegion(), region.getConnection(), source);
-      guard.raiseSequenceIds();
+      String purgedId = namespace.getConfigurationValue(Fence.PURGED_SEQUENCE_ID_PROPERTY);
+      guard.raiseSequenceIds(purgedId == null ? 0 : Long.parseLong(purgedId));
       tombstoneGuard = guard;
     }
   }

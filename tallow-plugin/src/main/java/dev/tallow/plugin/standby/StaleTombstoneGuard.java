@@ -79,17 +79,34 @@ final class StaleTombstoneGuard {
   StaleTombstoneGuard(HRegion region, Connection connection, StaleTombstoneSource source) {
     this.region = region;
     this.connection = connection;
-    this.maxStaleTimestamp = source.maxStaleTimestamp();
+    this.maxStaleTimestamp = Math.min(source.maxStaleTimestamp(), computeMaxTimestamp(region));
     this.source = source;
+  }
+
+  /** Bounds the timestamps that {@code region} stores now. No later tombstone can be stale. */
+  private static long computeMaxTimestamp(HRegion region) {
+    // Cells move from the MemStores to files, so the MemStores are examined first.
+    return region.getMemStoreDataSize() > 0
+        ? Long.MAX_VALUE
+        : region.getStores().stream()
+            .flatMap(store -> store.getStorefiles().stream())
+            .mapToLong(file -> file.getMaximumTimestamp().orElse(Long.MAX_VALUE))
+            .max()
+            .orElse(-1);
   }
 
   boolean usesSource(StaleTombstoneSource other) {
     return source.purgeNames().equals(other.purgeNames());
   }
 
-  /** Gives the region's later writes the ids of clients. No write may be running. */
-  void raiseSequenceIds() {
-    region.getMVCC().advanceTo(StaleTombstones.MIN_CLIENT_SEQUENCE_ID);
+  /**
+   * Gives the region's later writes the ids of clients, above {@code maxPurgedSequenceId}. No write
+   * may be running.
+   */
+  void raiseSequenceIds(long maxPurgedSequenceId) {
+    region
+        .getMVCC()
+        .advanceTo(Math.max(StaleTombstones.MIN_CLIENT_SEQUENCE_ID, maxPurgedSequenceId));
   }
 
   /** Reads the purges on first use, so most regions never depend on their table. */

@@ -317,7 +317,11 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     } else if (fence != null && Fence.find(modified) == null) {
       // A client's new descriptor replaces every property. HBase stores this same object.
       modified.setConfiguration(Fence.PROPERTY, fence.format());
-      for (String key : List.of(Fence.STALE_TIMESTAMP_PROPERTY, Fence.SPACE_LIMITS_PROPERTY)) {
+      for (String key :
+          List.of(
+              Fence.STALE_TIMESTAMP_PROPERTY,
+              Fence.PURGED_SEQUENCE_ID_PROPERTY,
+              Fence.SPACE_LIMITS_PROPERTY)) {
         String value = current.getConfigurationValue(key);
         if (value != null) {
           modified.setConfiguration(key, value);

@@ -57,7 +57,8 @@ public final class CopyActivation {
               .findPendingSwitchover()
               .map(Switchover::copy)
               .map(Switchover.Copy::maxStaleTimestamp)
-              .orElse(-1L));
+              // The catalog has no state of a copy that was fenced.
+              .orElse(StandbyReplica.UNKNOWN_STALE_TIMESTAMP));
       LoggerFactory.getLogger(CopyActivation.class)
           .info(
               "tenant {} took a step to prepare its copy: settings after {} ms, claimed after {} ms, ready after {} ms",

@@ -29,6 +29,9 @@ public interface StandbyReplica extends Closeable {
           .thenComparing(cell -> !cell.type().isDiscard())
           .thenComparing(Cell::compareKeys);
 
+  /** The bound for {@link #promote} if no closer one is known. Each region then finds its own. */
+  long UNKNOWN_STALE_TIMESTAMP = Long.MAX_VALUE;
+
   /** Returns what lets another server join this epoch. No client of the standby may learn it. */
   String getSecret();
 

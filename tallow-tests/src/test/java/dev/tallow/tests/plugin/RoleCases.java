@@ -6,6 +6,8 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.common.model.Cell;
+import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
@@ -16,6 +18,7 @@ import dev.tallow.hbase.standby.OfflinePromotion;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.NamespaceService;
 import dev.tallow.remote.primary.PrimarySite;
+import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.source.capture.WalEntry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -29,6 +32,8 @@ import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.PleaseHoldException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
+import org.apache.hadoop.hbase.client.Get;
+import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.awaitility.core.ThrowingRunnable;
@@ -163,6 +168,38 @@ interface RoleCases {
     rig.probe.catchUp();
 
     assertThat(rig.listValues("offline_role")).containsExactlyInAnyOrder("first", "second");
+  }
+
+  @Test
+  default void offlinePromotionShowsAPutBelowAStaleTombstoneAheadOfTheClock() throws Exception {
+    SourceRig rig = getRig();
+    TableName table = rig.createTenant("offline_stale", 1);
+    TenantId tenant = new TenantId("offline_stale", 1);
+    PrimaryRecord switched =
+        PrimaryRecord.createInitial(Site.SOURCE).startDrain(0).completeDrain(1, 1);
+    applyRecord(table, switched.toSiteRecord(tenant, Site.SOURCE).format(MasterKeys.generate()));
+    byte[] row = Bytes.toBytes("row");
+    byte[] empty = Cell.EMPTY;
+    long timestamp = 1_000 * System.currentTimeMillis();
+    Cell tombstone =
+        new Cell(
+            row, SourceRig.FAMILY, empty, timestamp, CellType.DELETE_FAMILY, empty, empty, 0, 0);
+
+    try (HBaseStandby standby = new HBaseStandby(rig.site);
+        OfflinePromotion promotion = new OfflinePromotion(rig.site, new Settings(Map.of()))) {
+      retryCall(
+          () -> {
+            try (StandbyReplica replica = standby.claim(tenant, 1)) {
+              replica.writeCells("t", List.of(StandbyReplica.markForRemoval(tombstone)));
+            }
+          });
+      retryCall(() -> promotion.promoteNamespace(tenant.name()));
+    }
+
+    try (Table client = rig.openTable(table)) {
+      client.put(new Put(row).addColumn(SourceRig.FAMILY, row, row));
+      assertThat(client.get(new Get(row)).value()).isEqualTo(row);
+    }
   }
 
   /** A call that times out is repeated, as by the coordinator. */

@@ -4,6 +4,7 @@ import static dev.tallow.common.model.CellType.DELETE_COLUMN;
 import static dev.tallow.common.model.CellType.DELETE_FAMILY;
 import static dev.tallow.common.model.CellType.DELETE_FAMILY_VERSION;
 import static dev.tallow.common.model.CellType.DELETE_VERSION;
+import static dev.tallow.common.model.CellType.PUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
@@ -13,21 +14,28 @@ import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.PrimaryRecord;
+import dev.tallow.common.resolve.Purge;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.hbase.SchemaConverter;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.snapshot.UncoveredCells;
 import dev.tallow.hbase.standby.FrozenCopies;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.standby.CopyActivation;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.plugin.LocalFiles;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
@@ -54,6 +62,7 @@ import org.apache.hadoop.hbase.regionserver.StripeStoreEngine;
 import org.apache.hadoop.hbase.regionserver.compactions.FIFOCompactionPolicy;
 import org.apache.hadoop.hbase.tool.BulkLoadHFiles;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -342,6 +351,76 @@ interface PromotionCases {
 
     writePuts(tenant, 5, "r1", "r3");
     assertThat(tenant.scanStandby()).containsExactly("r1/d:q/5=v");
+  }
+
+  @Test
+  default void fencedCopyShowsAPutBelowAPurgedTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("fenced_tombstone");
+    applyPurge(tenant);
+    PrimaryRecord record =
+        tenant.catalog.commit(StandbyControl::revokeCopy).controls().getPrimary();
+
+    try (HBaseStandby standby = new HBaseStandby(openSite())) {
+      CopyActivation.prepareCopy(tenant.createContext("owner", standby), standby, record);
+    }
+    writePuts(tenant, 5, "r1");
+
+    assertThat(tenant.scanStandby()).containsExactly("r1/d:q/5=v");
+  }
+
+  @Test
+  default void lateRecordOfAnEarlierPurgeRevivesNoTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("late_purge");
+    tenant.logPurge();
+    tenant.applyAndCompare();
+    applyPurge(tenant);
+    var earlier =
+        new Operation.PurgeTombstones(ScriptedTenant.TABLE, KeyRange.ALL, Bytes.toBytes("d"), 1);
+
+    try (HBaseStandby standby = new HBaseStandby(openSite());
+        StandbyReplica replica = standby.claim(tenant.id, 100)) {
+      replica.recordPurges(ScriptedTenant.TABLE, List.of(new Purge(1, earlier)));
+      replica.promote(null, 10);
+    }
+    writePuts(tenant, 5, "r1");
+
+    assertThat(tenant.scanStandby()).containsExactly("r1/d:q/5=v");
+  }
+
+  @Test
+  default void raisedLimitLogsNoPutBelowAStaleTombstone() throws Exception {
+    ScriptedTenant tenant = createTenant("raised_stale");
+    tenant.logCell(PUT, "r1", "d:live", 20);
+    tenant.applyAndCompare();
+    TableName table = tenant.getTableName();
+    try (Admin admin = getRemoteConnection().getAdmin()) {
+      admin.flush(table);
+      applyPurge(tenant);
+      tenant.logCell(DELETE_COLUMN, "r1", "d:live", 20);
+      promoteCopy(tenant);
+      admin.flush(table);
+      String region = Collections.min(admin.getRegions(table)).getEncodedName();
+      HBaseSite site = openSite();
+      Path root = CommonFSUtils.getRootDir(site.getConfiguration());
+      Path store = new Path(CommonFSUtils.getTableDir(root, table), region + "/d");
+      List<String> fileNames =
+          Stream.of(store.getFileSystem(site.getConfiguration()).listStatus(store))
+              .map(file -> file.getPath().getName())
+              .toList();
+      var family = ColumnFamilyDescriptorBuilder.newBuilder(Bytes.toBytes("d"));
+      var change =
+          new Operation.UncoverCells(
+              ScriptedTenant.TABLE,
+              KeyRange.ALL,
+              SchemaConverter.fromHBase(family.build()),
+              SchemaConverter.fromHBase(family.setKeepDeletedCells(KeepDeletedCells.TRUE).build()));
+
+      try (CellCursor cells =
+          UncoveredCells.openCursor(site, true, table, region, fileNames, change, 0)) {
+        assertThat(cells.next().qualifier()).asString().isEqualTo("live");
+        assertThat(cells.next()).isNull();
+      }
+    }
   }
 
   /** Leaves the standby a tombstone of row r1 that the source has purged. */

@@ -126,7 +126,7 @@ final class ScriptedTenant implements Closeable {
     completeFull();
   }
 
-  private StandbyContext createContext(String server, StandbyCluster cluster) {
+  StandbyContext createContext(String server, StandbyCluster cluster) {
     return new StandbyContext(
         catalog,
         storage,
