@@ -40,7 +40,8 @@ import org.slf4j.LoggerFactory;
  * <p>A slow call has the recently used DataNodes pinged. One that does not answer while another
  * does is <em>suspect</em> until it answers. A wrong suspicion costs a repeated call; {@link
  * FileUnderConstruction} keeps it from costing redundancy. A suspect is <em>unreachable</em> while
- * {@link TransferPortProbe} times out too. Thread-safe.
+ * {@link TransferPortProbe} times out too. A DataNode with a hung disk answers pings, so it is
+ * found by the writes that stall. Thread-safe.
  */
 public final class DataNodeMonitor {
   public static final DataNodeMonitor PROCESS =
@@ -60,6 +61,9 @@ public final class DataNodeMonitor {
   /** The last attempt is awaited, so that changing suspicions cannot starve a call. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
+  /** No ping shows that a disk has recovered, so the next write after this time has to. */
+  private static final Duration STALL_SUSPICION_DURATION = Duration.ofSeconds(30);
+
   private final Pinger pinger;
   private final Pinger transferPortPinger;
   private final ExecutorService executor =
@@ -77,6 +81,9 @@ public final class DataNodeMonitor {
 
   /** The addresses of the suspects whose last probe of the data transfer port timed out. */
   private final Set<String> unreachableAddresses = ConcurrentHashMap.newKeySet();
+
+  /** By address, the {@link System#nanoTime} at which the last write to a DataNode completed. */
+  private final Map<String, Long> completionNanos = new ConcurrentHashMap<>();
 
   private final AtomicLong suspicionCount = new AtomicLong();
   private final AtomicBoolean checking = new AtomicBoolean();
@@ -110,6 +117,37 @@ public final class DataNodeMonitor {
   public void recordBlock(LocatedBlock block, Configuration configuration) {
     for (DatanodeInfo node : block.getLocations()) {
       recentNodes.put(node.getXferAddr(), new Target(node, block, configuration));
+    }
+  }
+
+  /** Counts the recently used DataNodes that are neither suspect nor in {@code excludedNodes}. */
+  long countOtherNodes(List<DatanodeInfo> excludedNodes) {
+    return List.copyOf(recentNodes.asMap().values()).stream()
+        .filter(each -> !isSuspect(each.node()) && !excludedNodes.contains(each.node()))
+        .count();
+  }
+
+  void recordCompletedWrite(List<DatanodeInfo> targets) {
+    long now = System.nanoTime();
+    targets.forEach(node -> completionNanos.put(node.getXferAddr(), now));
+  }
+
+  /**
+   * Suspects the one of {@code targets} that has completed no write since {@code startNanos}. If
+   * there are several, the stalled write proves nothing.
+   */
+  synchronized void recordStalledWrite(List<DatanodeInfo> targets, long startNanos) {
+    List<DatanodeInfo> candidates =
+        targets.stream()
+            .filter(
+                node ->
+                    completionNanos.getOrDefault(node.getXferAddr(), startNanos) - startNanos <= 0)
+            .toList();
+    if (candidates.size() == 1 && !isSuspect(candidates.get(0))) {
+      Target target = recentNodes.getIfPresent(candidates.get(0).getXferAddr());
+      if (target != null) {
+        addSuspect(target, "completes no write", STALL_SUSPICION_DURATION);
+      }
     }
   }
 
@@ -224,23 +262,24 @@ public final class DataNodeMonitor {
     silent.addAll(pendingPings.values());
     // If none answers, the fault is in this process or its network.
     if (silent.size() < targets.size()) {
-      silent.forEach(this::addSuspect);
+      silent.forEach(target -> addSuspect(target, "does not answer", Duration.ZERO));
     }
   }
 
-  private void addSuspect(Target target) {
-    LOG.warn("DataNode {} does not answer; reads and writes avoid it", target.node());
+  private void addSuspect(Target target, String symptom, Duration minDuration) {
+    LOG.warn("DataNode {} {}; reads and writes avoid it", target.node(), symptom);
     failedAddresses.remove(target.node().getXferAddr());
     suspects.put(target.node().getXferAddr(), target);
     suspicionCount.incrementAndGet();
-    executor.execute(() -> waitForAnswer(target));
+    executor.execute(() -> waitForAnswer(target, minDuration));
   }
 
-  private void waitForAnswer(Target target) {
+  private void waitForAnswer(Target target, Duration minDuration) {
+    Stopwatch stopwatch = Stopwatch.createStarted();
     try {
       while (isSuspect(target.node())) {
         probeTransferPort(target);
-        if (pinger.pingNode(target)) {
+        if (pinger.pingNode(target) && stopwatch.elapsed().compareTo(minDuration) >= 0) {
           break;
         }
         Thread.sleep(PING_TIMEOUT_MILLIS);

@@ -31,8 +31,9 @@ import org.slf4j.LoggerFactory;
  * the NameNode can refuse HBase's WALs. So every block that is given up is abandoned first.
  */
 final class FileUnderConstruction {
+  static final int MIN_REPLICA_COUNT = 2;
+
   private static final Logger LOG = LoggerFactory.getLogger(FileUnderConstruction.class);
-  private static final int MIN_REPLICA_COUNT = 2;
 
   private final ClientProtocol nameNode;
   private final DataNodeMonitor monitor;
@@ -57,6 +58,13 @@ final class FileUnderConstruction {
   /** Guarded by this file. */
   private boolean abandoned;
 
+  private volatile Exclusion exclusion = new Exclusion(List.of(), 0);
+
+  /**
+   * A block without {@code nodes} must have {@code minReplicaCount} targets, or its write fails.
+   */
+  record Exclusion(List<DatanodeInfo> nodes, int minReplicaCount) {}
+
   /** The NameNode's {@code addBlock}, which also excludes the stream's own failed DataNodes. */
   interface Allocator {
     LocatedBlock allocateBlock(List<DatanodeInfo> excludedNodes) throws IOException;
@@ -75,13 +83,42 @@ final class FileUnderConstruction {
     this.status = status;
   }
 
+  /** Must precede the first write. */
+  void setExclusion(Exclusion exclusion) {
+    this.exclusion = exclusion;
+  }
+
+  int getReplication() {
+    return status.getReplication();
+  }
+
+  /** Lists the DataNodes of the last block; none for an erasure-coded file. */
+  List<DatanodeInfo> listTargets() {
+    LocatedBlock last = lastBlock;
+    return last == null || status.isErasureCoded() ? List.of() : List.of(last.getLocations());
+  }
+
+  void recordCompletion() {
+    monitor.recordCompletedWrite(listTargets());
+  }
+
   synchronized LocatedBlock addBlock(Allocator allocator) throws IOException {
     if (abandoned) {
       throw new IOException("the write of " + path + " was abandoned");
     }
     List<DatanodeInfo> suspects = monitor.listSuspects();
     List<DatanodeInfo> failedNodes = suspects.stream().filter(this::isConfirmedSuspect).toList();
-    LocatedBlock block = allocateBlock(allocator, suspects, failedNodes);
+    LocatedBlock block =
+        allocateBlock(
+            excludedNodes ->
+                allocator.allocateBlock(
+                    Stream.concat(excludedNodes.stream(), exclusion.nodes().stream()).toList()),
+            suspects,
+            failedNodes);
+    if (block.getLocations().length < exclusion.minReplicaCount()) {
+      nameNode.abandonBlock(block.getBlock(), status.getFileId(), path, clientName);
+      throw new IOException("too few DataNodes remain for " + path + " with " + exclusion);
+    }
     lastBlock = block;
     List<DatanodeInfo> targets = new ArrayList<>(List.of(block.getLocations()));
     targets.removeAll(failedNodes);
@@ -179,8 +216,8 @@ final class FileUnderConstruction {
 
   /** Releases the last block at the NameNode, and refuses further ones. */
   synchronized void abandonWrite() {
+    LocatedBlock last = abandoned ? null : lastBlock;
     abandoned = true;
-    LocatedBlock last = lastBlock;
     if (last != null) {
       try {
         nameNode.abandonBlock(last.getBlock(), status.getFileId(), path, clientName);

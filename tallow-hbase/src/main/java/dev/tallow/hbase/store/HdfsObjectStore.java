@@ -2,16 +2,15 @@ package dev.tallow.hbase.store;
 
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
-import com.google.common.io.Closer;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tallow.common.objectstore.StagedObjectStore;
+import dev.tallow.common.store.HedgedCalls;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.OverlappingStore;
 import dev.tallow.common.store.UnreadableObjectException;
 import java.io.EOFException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.net.URI;
 import java.time.Duration;
 import java.util.EnumSet;
@@ -23,44 +22,29 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
-import org.apache.hadoop.crypto.CryptoOutputStream;
 import org.apache.hadoop.fs.CreateFlag;
 import org.apache.hadoop.fs.FSDataInputStream;
-import org.apache.hadoop.fs.FSDataOutputStream;
 import org.apache.hadoop.fs.FileAlreadyExistsException;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.fs.permission.FsPermission;
-import org.apache.hadoop.hdfs.DFSOutputStream;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
 import org.apache.hadoop.io.IOUtils;
-import org.apache.hadoop.ipc.RemoteException;
 
 /** Objects as HDFS files. A create takes four NameNode calls, and a read or a listing one. */
 final class HdfsObjectStore extends StagedObjectStore implements OverlappingStore {
-  private static final String MIN_BLOCK_SIZE_KEY = "dfs.namenode.fs-limits.min-block-size";
-
-  /** The default of {@link #MIN_BLOCK_SIZE_KEY}, whose value only the NameNode knows. */
-  private static final long BLOCK_UNIT_BYTES = 1 << 20;
-
-  private static final int BUFFER_BYTES = 64 << 10;
-
-  /** The spool holds every tenant's cells unencrypted, and by default all users may read a file. */
-  private static final FsPermission PERMISSION = FsPermission.valueOf("-rw-rw----");
-
   /** Has a thread for each running {@link #createAfter} or abandonment; idle threads exit. */
   private static final Executor STAGING_EXECUTOR =
       Executors.newCachedThreadPool(
           new ThreadFactoryBuilder().setDaemon(true).setNameFormat("hdfs-staging-%d").build());
 
   private final DistributedFileSystem fileSystem;
-  private final SuspectAvoidance avoidance;
+  private final HdfsFileWriter writer;
   private final Path root;
   private final DataNodeMonitor monitor = DataNodeMonitor.PROCESS;
   private final AtomicLong suspicionCount = new AtomicLong();
-  private volatile boolean smallBlocksRefused;
+  private final HedgedCalls hedgedReads = new HedgedCalls();
 
   /** Each open is a NameNode call, and a batch or a run is read in many ranges. */
   private final Cache<String, FSDataInputStream> openFiles =
@@ -74,14 +58,19 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
   HdfsObjectStore(URI uri, Configuration siteConfiguration) throws IOException {
     Configuration configuration = HdfsClients.deriveStoreConfiguration(siteConfiguration);
     fileSystem = (DistributedFileSystem) FileSystem.newInstance(uri, configuration);
-    avoidance = SuspectAvoidance.install(fileSystem.getClient(), configuration);
     root = fileSystem.makeQualified(new Path(uri));
+    writer =
+        new HdfsFileWriter(
+            fileSystem,
+            SuspectAvoidance.install(fileSystem.getClient(), configuration),
+            () -> resolve(newStagingName()),
+            STAGING_EXECUTOR);
   }
 
   @Override
   public boolean create(String name, byte[] content) throws IOException {
     Path target = resolve(name);
-    return publishIfAbsent(stage(content, getSyncFlags()), target);
+    return publishIfAbsent(stage(name, content, getSyncFlags()), target);
   }
 
   /** If {@code prerequisite} fails, the staged file is left to the periodic cleanup. */
@@ -89,7 +78,8 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
   public boolean createAfter(Prerequisite prerequisite, String name, byte[] content)
       throws IOException {
     Path target = resolve(name);
-    Future<Path> staged = IoFutures.call(() -> stage(content, getSyncFlags()), STAGING_EXECUTOR);
+    Future<Path> staged =
+        IoFutures.call(() -> stage(name, content, getSyncFlags()), STAGING_EXECUTOR);
     prerequisite.run();
     return publishIfAbsent(IoFutures.getResult(staged), target);
   }
@@ -109,7 +99,14 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
 
   @Override
   public void createUnique(String name, byte[] content) throws IOException {
-    writeFile(resolve(name), content, getSyncFlags());
+    Path target = resolve(name);
+    Path written =
+        writer.writeFile(
+            new HdfsFileWriter.Request(
+                target, content, getSyncFlags(), HedgedCalls.isHedged(name)));
+    if (!written.equals(target)) {
+      publish(written, target, Options.Rename.OVERWRITE);
+    }
   }
 
   /** SYNC_BLOCK makes every DataNode fsync each block as it closes, the last one included. */
@@ -120,101 +117,19 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
   @Override
   public void replace(String name, byte[] content) throws IOException {
     Path target = resolve(name);
-    publish(stage(content, EnumSet.of(CreateFlag.CREATE)), target, Options.Rename.OVERWRITE);
+    publish(stage(name, content, EnumSet.of(CreateFlag.CREATE)), target, Options.Rename.OVERWRITE);
   }
 
   @Override
   public void replaceDurably(String name, byte[] content) throws IOException {
-    publish(stage(content, getSyncFlags()), resolve(name), Options.Rename.OVERWRITE);
+    publish(stage(name, content, getSyncFlags()), resolve(name), Options.Rename.OVERWRITE);
     // DataNodes serve the replaced blocks for some seconds more.
     openFiles.invalidate(name);
   }
 
-  private Path stage(byte[] content, EnumSet<CreateFlag> flags) throws IOException {
-    Path staged = resolve(newStagingName());
-    writeFile(staged, content, flags);
-    return staged;
-  }
-
-  /** A repetition creates another inode, so the abandoned attempt cannot change its file. */
-  private void writeFile(Path path, byte[] content, EnumSet<CreateFlag> flags) throws IOException {
-    AtomicLong lastFileId = new AtomicLong();
-    try {
-      monitor.callWithFailover(
-          isRepetition -> {
-            if (isRepetition) {
-              avoidance.abandonWrite(lastFileId.get());
-              fileSystem.delete(path, false);
-            }
-            FSDataOutputStream output = createFile(path, content.length, flags);
-            long fileId = getFileId(output);
-            lastFileId.set(fileId);
-            return new DataNodeMonitor.Attempt<Path>() {
-              @Override
-              public Path call() throws IOException {
-                writeAndClose(output, content);
-                return path;
-              }
-
-              @Override
-              public boolean mayUseSuspect() {
-                return avoidance.hasAvoidableSuspect(fileId);
-              }
-            };
-          });
-    } catch (IOException | RuntimeException e) {
-      // The caller may be interrupted, or the NameNode unreachable.
-      STAGING_EXECUTOR.execute(() -> avoidance.abandonWrite(lastFileId.get()));
-      throw e;
-    }
-  }
-
-  /** Returns zero, which is no inode's id, for a stream that is not HDFS's own. */
-  private static long getFileId(FSDataOutputStream output) {
-    OutputStream stream = output.getWrappedStream();
-    if (stream instanceof CryptoOutputStream encrypted) {
-      stream = encrypted.getWrappedStream();
-    }
-    return stream instanceof DFSOutputStream hdfsStream ? hdfsStream.getFileId() : 0;
-  }
-
-  private static void writeAndClose(FSDataOutputStream output, byte[] content) throws IOException {
-    // The close rethrows the write's exception, which try-with-resources cannot suppress.
-    Closer closer = Closer.create();
-    try {
-      closer.register(output).write(content);
-    } catch (IOException | RuntimeException e) {
-      throw closer.rethrow(e);
-    } finally {
-      closer.close();
-    }
-  }
-
-  /** A DataNode reserves a whole block for each open file, so the block size follows the length. */
-  private FSDataOutputStream createFile(Path path, int length, EnumSet<CreateFlag> flags)
-      throws IOException {
-    long defaultBytes = fileSystem.getDefaultBlockSize(path);
-    long blockBytes =
-        smallBlocksRefused
-            ? defaultBytes
-            : Math.min(defaultBytes, (length / BLOCK_UNIT_BYTES + 1) * BLOCK_UNIT_BYTES);
-    try {
-      return fileSystem.create(
-          path,
-          PERMISSION,
-          flags,
-          BUFFER_BYTES,
-          fileSystem.getDefaultReplication(path),
-          blockBytes,
-          null);
-    } catch (RemoteException e) {
-      if (blockBytes == defaultBytes
-          || !String.valueOf(e.getMessage()).contains(MIN_BLOCK_SIZE_KEY)) {
-        throw e;
-      }
-      smallBlocksRefused = true;
-      return createFile(path, length, flags);
-    }
+  private Path stage(String name, byte[] content, EnumSet<CreateFlag> flags) throws IOException {
+    return writer.writeFile(
+        new HdfsFileWriter.Request(null, content, flags, HedgedCalls.isHedged(name)));
   }
 
   private void publish(Path staged, Path target, Options.Rename option) throws IOException {
@@ -247,8 +162,10 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
   }
 
   private byte[] readFile(String name) throws IOException {
-    try (FSDataInputStream input = fileSystem.open(resolve(name))) {
-      return input.readAllBytes();
+    try {
+      HedgedRead read = new HedgedRead(fileSystem, resolve(name), List.of());
+      // The delay of a hedge follows the size, which only a commit's name suggests.
+      return name.endsWith(".commit") ? hedgedReads.call(0, read, read) : read.call();
     } catch (IOException e) {
       throw convertReadFailure(name, e);
     }

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.hdfs.DFSClient;
@@ -141,6 +142,11 @@ public final class SuspectAvoidance implements InvocationHandler, Closeable {
                   .toArray(DatanodeInfo[]::new);
           return (LocatedBlock) Objects.requireNonNull(callNameNode(method, restricted));
         });
+  }
+
+  /** Returns the file of inode {@code fileId}, unless all its bytes are acknowledged. */
+  Optional<FileUnderConstruction> findFile(long fileId) {
+    return Optional.ofNullable(openFiles.getIfPresent(fileId));
   }
 
   /** Whether the write of inode {@code fileId} uses a suspect that a repetition may avoid. */

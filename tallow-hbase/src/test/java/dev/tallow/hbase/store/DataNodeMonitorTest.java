@@ -96,6 +96,25 @@ class DataNodeMonitorTest {
   }
 
   @Test
+  void stalledWriteMakesASuspectOnlyOfTheSoleTargetWithoutALaterWrite() throws IOException {
+    List<DatanodeInfo> targets = List.of(SILENT, HEALTHY);
+    monitor.recordBlock(
+        new LocatedBlock(new ExtendedBlock("pool", 1), targets.toArray(DatanodeInfo[]::new)),
+        new Configuration(false));
+    monitor.recordCompletedWrite(targets);
+    long startNanos = System.nanoTime();
+
+    monitor.recordStalledWrite(targets, startNanos);
+    assertThat(monitor.listSuspects()).isEmpty();
+
+    monitor.recordCompletedWrite(List.of(HEALTHY));
+    monitor.recordStalledWrite(targets, startNanos);
+    // The second probe follows a ping, whose answer must not end the suspicion.
+    await().atMost(TIMEOUT).until(() -> probeCount.get() >= 2);
+    assertThat(listPorts(addBlock())).containsExactly(HEALTHY.getXferPort());
+  }
+
+  @Test
   void suspectsCanBeListedWhileTheyChange() {
     List<DatanodeInfo> nodes =
         IntStream.range(2, 60).mapToObj(DataNodeMonitorTest::createNode).toList();

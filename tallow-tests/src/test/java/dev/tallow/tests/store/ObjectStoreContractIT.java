@@ -141,6 +141,13 @@ class ObjectStoreContractIT {
   }
 
   @Test
+  void hdfsCommitsAndPacksOvertakeAHungTransfer() throws IOException {
+    new HungPipelineCase(FIXTURE.getCluster())
+        .checkCallsOvertakeTheirHungTransfer(
+            ClusterFixture.getPortBase() + ClusterSpec.PORT_COUNT - 11);
+  }
+
+  @Test
   void suspicionsOfDataNodesLeaveTwoReplicas() throws Exception {
     new PausedDataNodeCases(FIXTURE.getCluster(), "suspected").checkSuspicionsLeaveTwoReplicas();
   }
