@@ -22,6 +22,11 @@ public interface SnapshotSource {
   /** Returns a name that no snapshot has had, and that {@link #listSnapshots} recognizes. */
   String newSnapshotName();
 
+  /** Whether this site's own record names the other site as the tenant's primary. */
+  default boolean isSecondarySite(String tenant) throws IOException {
+    return false;
+  }
+
   /** Names an offline region of the table, which makes {@link #takeSnapshot} fail at once. */
   default Optional<String> describeOfflineRegions(String tenant, String table) throws IOException {
     return Optional.empty();

@@ -6,6 +6,8 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which site may write a tenant. The catalog holds it, and each site a {@link SiteRecord}.
@@ -21,6 +23,7 @@ import java.util.Locale;
  * ACTIVATING(n, A)  completeActivation  ACTIVE(n, A)
  * ACTIVE(n, A)      rejoinSecondary     the same; a fenced B becomes the standby
  * others            fenceSecondary      the same, in a new revision; B is fenced
+ * ACTIVATING(n, A)  withActivationMaster  the same, in a new revision
  * any               advanceRevision     the same, in a new revision
  * </pre>
  *
@@ -30,9 +33,19 @@ import java.util.Locale;
  * @param revision counts the changes within the current term
  * @param secondaryRole the role of the site that is not primary
  * @param drainDeadline the time after which a server cancels the switchover; zero once it cannot
+ * @param activationMasterStartTime identifies the master of the new primary that may have been
+ *     activated; null outside phase ACTIVATING, and before format 6
+ * @param rejoinedRevision the revision of the current term in which a rejoin has saved the fenced
+ *     site's writes; null without one, and before format 6
  */
 public record PrimaryRecord(
-    List<Term> terms, long revision, Phase phase, SiteRole secondaryRole, long drainDeadline) {
+    List<Term> terms,
+    long revision,
+    Phase phase,
+    SiteRole secondaryRole,
+    long drainDeadline,
+    @Nullable Long activationMasterStartTime,
+    @Nullable Long rejoinedRevision) {
 
   /** The phases of one term, in order. */
   public enum Phase {
@@ -65,7 +78,9 @@ public record PrimaryRecord(
         0,
         Phase.ACTIVE,
         primary == Site.SOURCE ? SiteRole.STANDBY : SiteRole.FENCED,
-        0);
+        0,
+        null,
+        null);
   }
 
   public Term getTerm() {
@@ -148,6 +163,11 @@ public record PrimaryRecord(
             .anyMatch(term -> term.cause().isForced() && term.number() > copy.term().number());
   }
 
+  /** Whether {@code copy} is the one with which the fenced site has rejoined as the standby. */
+  public boolean isRejoinedCopy(SiteRecord copy) {
+    return copy.term().equals(getTerm()) && Objects.equals(rejoinedRevision, copy.revision());
+  }
+
   /** Whether this record may replace {@code previous} in the catalog. */
   public boolean follows(PrimaryRecord previous) {
     return terms.equals(previous.terms)
@@ -163,7 +183,7 @@ public record PrimaryRecord(
           "cannot start a switchover, because the %s site is fenced and must rejoin first"
               .formatted(getPrimarySite().getOther()));
     }
-    return new PrimaryRecord(terms, revision + 1, Phase.DRAINING, secondaryRole, deadline);
+    return createRevision(Phase.DRAINING, secondaryRole, deadline);
   }
 
   /** The caller has proven that the standby holds every write up to {@code boundaryTime}. */
@@ -171,13 +191,27 @@ public record PrimaryRecord(
     requirePhase(Phase.DRAINING, "complete a switchover");
     PrimaryRecord next =
         addPlannedTerm(termId, getPrimarySite().getOther(), boundaryTime, Term.Cause.SWITCHOVER);
-    return new PrimaryRecord(next.terms, 0, next.phase, next.secondaryRole, drainDeadline);
+    return new PrimaryRecord(
+        next.terms, 0, next.phase, next.secondaryRole, drainDeadline, null, null);
   }
 
   /** Afterwards the new primary may be writable at any time, even if it does not answer. */
   public PrimaryRecord confirmActivation() {
     requireTentative("confirm an activation");
     return withSecondaryRole(secondaryRole);
+  }
+
+  /** Only the new primary's master with this start time may get the term's record from now on. */
+  public PrimaryRecord withActivationMaster(long masterStartTime) {
+    requirePhase(Phase.ACTIVATING, "activate a site");
+    return new PrimaryRecord(
+        terms,
+        revision + 1,
+        phase,
+        secondaryRole,
+        drainDeadline,
+        masterStartTime,
+        rejoinedRevision);
   }
 
   /** The previous primary continues its log, as after {@link #cancelDrain}. */
@@ -204,13 +238,15 @@ public record PrimaryRecord(
 
   public PrimaryRecord completeActivation() {
     requirePhase(Phase.ACTIVATING, "complete an activation");
-    return new PrimaryRecord(terms, revision + 1, Phase.ACTIVE, secondaryRole, 0);
+    return createRevision(Phase.ACTIVE, secondaryRole, 0);
   }
 
   /** The caller has saved the writes that only the fenced site has. */
   public PrimaryRecord rejoinSecondary() {
     requirePhase(Phase.ACTIVE, "rejoin");
-    return secondaryRole == SiteRole.STANDBY ? this : withSecondaryRole(SiteRole.STANDBY);
+    return secondaryRole == SiteRole.STANDBY
+        ? this
+        : new PrimaryRecord(terms, revision + 1, phase, SiteRole.STANDBY, 0, null, revision);
   }
 
   /**
@@ -226,11 +262,22 @@ public record PrimaryRecord(
 
   /** Changes no role. A site that has only had the initial record then stores one. */
   public PrimaryRecord advanceRevision() {
-    return new PrimaryRecord(terms, revision + 1, phase, secondaryRole, drainDeadline);
+    return createRevision(phase, secondaryRole, drainDeadline);
   }
 
   private PrimaryRecord withSecondaryRole(SiteRole role) {
-    return new PrimaryRecord(terms, revision + 1, phase, role, 0);
+    return createRevision(phase, role, 0);
+  }
+
+  private PrimaryRecord createRevision(Phase newPhase, SiteRole role, long deadline) {
+    return new PrimaryRecord(
+        terms,
+        revision + 1,
+        newPhase,
+        role,
+        deadline,
+        newPhase == Phase.ACTIVATING ? activationMasterStartTime : null,
+        rejoinedRevision);
   }
 
   private PrimaryRecord addPlannedTerm(long id, Site site, long boundaryTime, Term.Cause cause) {
@@ -244,7 +291,9 @@ public record PrimaryRecord(
         0,
         Phase.ACTIVATING,
         role,
-        0);
+        0,
+        null,
+        null);
   }
 
   /** The next term replaces a tentative one, in which nothing has happened. */

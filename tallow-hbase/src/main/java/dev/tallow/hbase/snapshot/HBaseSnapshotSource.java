@@ -9,6 +9,7 @@ import dev.tallow.common.full.TableSnapshot;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.NamespaceSettings;
+import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.resolve.CellResolver;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
@@ -17,6 +18,7 @@ import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.RegionProbes;
 import dev.tallow.plugin.FlushProbe;
 import dev.tallow.plugin.source.ControlDirectory;
+import dev.tallow.plugin.source.RoleStore;
 import dev.tallow.plugin.source.StoreFileLinks;
 import dev.tallow.plugin.standby.StaleTombstones;
 import java.io.FileNotFoundException;
@@ -138,6 +140,13 @@ public final class HBaseSnapshotSource implements SnapshotSource {
           .map(TableName::getQualifierAsString)
           .toList();
     }
+  }
+
+  @Override
+  public boolean isSecondarySite(String tenant) throws IOException {
+    return SiteRecord.tryParse(new RoleStore(configuration).readText(tenant))
+        .filter(record -> record.site() != record.term().primary())
+        .isPresent();
   }
 
   @Override

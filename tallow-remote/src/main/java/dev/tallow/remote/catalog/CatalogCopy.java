@@ -42,12 +42,15 @@ public final class CatalogCopy {
   }
 
   /**
-   * Returns the source's state with every frame that was acknowledged before this call. It stores
-   * those frames as parts in the destination, and writes nothing to the source.
+   * Returns the source's state with every frame that was acknowledged before this call, and the
+   * standby's progress. It stores those frames as parts in the destination, and writes nothing to
+   * the source.
    */
   public CatalogState takeSnapshot(HeapBudget heap) throws IOException {
     try (HeapBudget.Reservation reservation =
         heap.reserveBytes(MERGE_HEAP_FACTOR * MAX_UNFOLDED_BYTES)) {
+      // The steps are read first, so that the frames include those that they have applied.
+      List<byte[]> steps = source.getLog().readStandbySteps(source.getLog().refreshCommitted());
       TailReader.UnfoldedLog unfolded = source.readUnfoldedLog(MAX_UNFOLDED_BYTES);
       // The state from which the frames were found: no other thread refreshes this catalog.
       CatalogState state = source.getLog().getCommitted();
@@ -58,6 +61,11 @@ public final class CatalogCopy {
                   destination.getStorage().getRunFormat(destination.getTenant()),
                   part -> destination.storePart(part.object(), part.content()));
       state = TailChanges.appendUnfolded(state, segments);
+      long logEnd = state.logEnd();
+      state =
+          CompletedStep.advanceState(
+              state,
+              steps.stream().filter(step -> CompletedStep.parse(step).to() <= logEnd).toList());
       state = CatalogMachine.INSTANCE.apply(state, new CatalogChange.SetTails(Tails.NONE));
       return CatalogMachine.INSTANCE.apply(state, new CatalogChange.SetUnverified(null));
     }

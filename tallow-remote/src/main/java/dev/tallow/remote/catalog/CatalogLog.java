@@ -253,7 +253,7 @@ final class CatalogLog {
    * An unreadable group log must not block a hold or an erasure. Without its steps the watermark is
    * too low, which is true of any reader that a step overtakes.
    */
-  private List<byte[]> readStandbySteps(CatalogState state) {
+  List<byte[]> readStandbySteps(CatalogState state) {
     try {
       return tails
           .getView()

@@ -11,6 +11,7 @@ import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Term;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.CatalogUpdate;
+import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.UnsentLogs;
@@ -19,6 +20,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
@@ -113,6 +115,7 @@ public record PrimaryCoordinator(
           if (expected.isChangingSite() && !view.isContinuous()) {
             DeposedPrimaries.forgetSyncPoint(update);
           }
+          TermChanges.recordActivationMaster(update, view);
         });
   }
 
@@ -172,7 +175,7 @@ public record PrimaryCoordinator(
         && record.secondaryRole() == SiteRole.STANDBY
         && !secondary.isContinuous()) {
       long termId = termIds.getAsLong();
-      String cause = "it was rolled back, or promoted offline";
+      String cause = "it or the repository was rolled back, or it was promoted offline";
       return commitIfUnchanged(
           record,
           update -> {
@@ -190,6 +193,9 @@ public record PrimaryCoordinator(
     }
     if (record.phase() == Phase.DRAINING) {
       return advanceDrain(state, primary, secondary, unreachable);
+    }
+    if (primary != null && primary.mayHaveLostActivation()) {
+      return commitIfUnchanged(record, update -> TermChanges.recordLostActivation(update, primary));
     }
     // The other site is written first, so that a paused server's term from a history that the
     // repository has lost, and this term, cannot both make their primaries writable.
@@ -333,6 +339,7 @@ public record PrimaryCoordinator(
           // A server with a later epoch could still give the copy an applier's fence.
           if (update.getState().standby().epoch() == epoch) {
             TermChanges.confirmActivation(update, target.state().versionOrderedTables());
+            TermChanges.recordActivationMaster(update, target);
           }
         });
   }
@@ -353,7 +360,13 @@ public record PrimaryCoordinator(
       @Nullable SiteView remote,
       Outcome unreachable)
       throws IOException {
+    List<Term> lostTerms =
+        Stream.of(source, remote)
+            .filter(view -> view != null && view.isAhead())
+            .map(view -> Objects.requireNonNull(view.copy()).term())
+            .toList();
     if (remote == null) {
+      maybeEndChain(record, lostTerms);
       return unreachable;
     }
     long lastNumber = Math.max(remote.getTermNumber(), source == null ? 0 : source.getTermNumber());
@@ -367,24 +380,36 @@ public record PrimaryCoordinator(
         && (remote.isAhead() || record.getPrimarySite() == Site.REMOTE)) {
       site = Site.REMOTE;
     } else if (source == null) {
+      maybeEndChain(record, lostTerms);
       return unreachable;
     } else if (isPrimaryOfTerm(source, lastNumber)) {
       site = Site.SOURCE;
     } else if (isPrimaryOfTerm(remote, lastNumber)) {
       site = Site.REMOTE;
     } else {
+      maybeEndChain(record, lostTerms);
       return requireOperator(record);
     }
     long termId = termIds.getAsLong();
     return commitIfUnchanged(
         record,
         update -> {
-          Stream.of(source, remote)
-              .filter(view -> view != null && view.isAhead())
-              .map(view -> Objects.requireNonNull(view.copy()).term())
-              .forEach(term -> TermChanges.revokeStandbyLog(update, term));
+          lostTerms.forEach(term -> TermChanges.revokeStandbyLog(update, term));
           TermChanges.forceTerm(update, lastNumber + 1, termId, site, Term.Cause.RECOVERY);
+          TermChanges.recordActivationMaster(
+              update, Objects.requireNonNull(site == Site.SOURCE ? source : remote));
         });
+  }
+
+  /** While a recovery waits, the standby of a lost term goes on reporting the tenant idle. */
+  private void maybeEndChain(PrimaryRecord record, List<Term> lostTerms) throws IOException {
+    CatalogState state = catalog.getState();
+    if (Chains.findNewestWindow(state)
+        .filter(window -> window.to() >= state.logEnd())
+        .isPresent()) {
+      commitIfUnchanged(
+          record, update -> lostTerms.forEach(term -> TermChanges.revokeStandbyLog(update, term)));
+    }
   }
 
   private static boolean isPrimaryOfTerm(SiteView view, long termNumber) {

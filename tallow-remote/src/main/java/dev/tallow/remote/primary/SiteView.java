@@ -84,7 +84,7 @@ record SiteView(PrimaryRecord record, PrimarySite.State state, @Nullable SiteRec
    */
   boolean isContinuous() {
     Term term = record.getTerm();
-    if (copy == null) {
+    if (copy == null || hasUnsavedFence(copy)) {
       return false;
     }
     if (copy.term().equals(term)) {
@@ -99,5 +99,27 @@ record SiteView(PrimaryRecord record, PrimarySite.State state, @Nullable SiteRec
     }
     return record.listUninterruptedTerms().contains(copy.term())
         && (isActivating || copy.role() != SiteRole.FENCED || copy.site() != term.primary());
+  }
+
+  /**
+   * Whether the site is fenced, and the record takes it for the standby without a rejoin. After a
+   * rollback the repository reuses revisions, so a lower one is no proof that it has had this copy.
+   */
+  private boolean hasUnsavedFence(SiteRecord stored) {
+    return stored.role() == SiteRole.FENCED
+        && stored.site() != stored.term().primary()
+        && record.getRole(stored.site()) == SiteRole.STANDBY
+        && !record.isRejoinedCopy(stored);
+  }
+
+  /**
+   * Whether the new primary lacks its term, and has another master than the one that may have got
+   * it. A restart before the activation and a rollback after it leave the same state.
+   */
+  boolean mayHaveLostActivation() {
+    Long expectedStartTime = record.activationMasterStartTime();
+    return expectedStartTime != null
+        && expectedStartTime != state.masterStartTime()
+        && (copy == null || !copy.term().equals(record.getTerm()));
   }
 }

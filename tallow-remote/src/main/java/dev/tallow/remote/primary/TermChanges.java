@@ -23,6 +23,7 @@ import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.standby.CopyEligibility;
 import dev.tallow.remote.standby.StandbyControl;
 import dev.tallow.remote.standby.StandbyStatus;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -111,6 +112,27 @@ public final class TermChanges {
             .toList();
     update.append(new Segment(boundary - 1, boundary, List.of(), invalidations, null));
     setRecord(update, getRecord(update).confirmActivation(), "after a switchover");
+  }
+
+  /** Records the master to which the new primary's record is sent. */
+  static void recordActivationMaster(CatalogUpdate update, SiteView target) {
+    setRecord(update, getRecord(update).withActivationMaster(target.state().masterStartTime()));
+  }
+
+  /** No later cut of the chains would have the writes of an activation that the site has lost. */
+  static void recordLostActivation(CatalogUpdate update, SiteView target) {
+    PrimaryRecord record = getRecord(update);
+    Gap gap =
+        new Gap(
+            Gap.Cause.CAPTURE_LOSS,
+            "the master of the %s site restarted during its activation; if that HBase was rolled back, it lacks the writes that it acknowledged between %s and %s"
+                .formatted(
+                    record.getPrimarySite(),
+                    Instant.ofEpochMilli(record.getLogBoundary()),
+                    Instant.ofEpochMilli(target.state().masterStartTime())));
+    long logEnd = update.getState().logEnd();
+    update.append(Segment.ofGap(logEnd, logEnd + 1, gap.assignId(update.getTime(), logEnd)));
+    recordActivationMaster(update, target);
   }
 
   /** An activation may have changed the standby, which is then loaded again. */

@@ -17,7 +17,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby's sync point in a second copy, which a promotion that the copy lacks is given. */
 class CopiedSyncPointTest {
@@ -59,9 +58,6 @@ class CopiedSyncPointTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a copy takes a tail's frames without its standby step",
-      withExceptions = AssertionError.class)
   void copyHasAnUnfoldedStep() throws IOException {
     assertThat(readCopiedSyncPoint()).isEqualTo(syncPoint);
   }

@@ -42,6 +42,7 @@ abstract class SiteLogTestBase {
   final class FakeSite implements PrimarySite {
     String text;
     long barrierTime;
+    long masterStartTime = 1;
     boolean isDown;
     long clockTime = Long.MAX_VALUE;
     Duration failureDuration = Duration.ofMinutes(1);
@@ -53,7 +54,7 @@ abstract class SiteLogTestBase {
       if (isDown) {
         throw new IOException("it is down");
       }
-      return new State(text, 1, true, 0, clockTime, Set.of());
+      return new State(text, masterStartTime, true, 0, clockTime, Set.of());
     }
 
     @Override

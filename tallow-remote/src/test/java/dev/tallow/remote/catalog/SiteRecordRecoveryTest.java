@@ -4,14 +4,17 @@ import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.common.model.Event;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
+import dev.tallow.remote.primary.LostRecords;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.RecordTags;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What the sites' records prove after the repository has lost their term. */
 class SiteRecordRecoveryTest extends SiteLogTestBase {
@@ -42,9 +45,6 @@ class SiteRecordRecoveryTest extends SiteLogTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only the remote site's answer reveals the lost term",
-      withExceptions = AssertionError.class)
   void standbyAtTheSourceExtendsNoChainWhileTheRemoteSiteIsSilent() throws IOException {
     storeLostTerm(keys);
     sites.get(Site.REMOTE).isDown = true;
@@ -53,6 +53,34 @@ class SiteRecordRecoveryTest extends SiteLogTestBase {
     reportIdle(Site.SOURCE);
 
     assertThat(Chains.findNewestWindow(fixture.catalog.refresh()).map(Window::to)).contains(logEnd);
+  }
+
+  @Test
+  void standbyAtTheSourceExtendsNoChainAfterTheRemoteSiteWasRolledBackToo() throws IOException {
+    storeLostTerm(keys);
+    sites.get(Site.REMOTE).text = null;
+    long boundary = fixture.time.get();
+
+    for (int count = 0; count < 3; count++) {
+      reportIdle(Site.SOURCE);
+    }
+
+    CatalogState state = fixture.catalog.refresh();
+    assertThat(Chains.findNewestWindow(state).orElseThrow().to()).isLessThanOrEqualTo(boundary);
+    assertThat(state.events())
+        .filteredOn(event -> event.type() == Event.Type.REPOSITORY_LOSS)
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SOURCE, true, true", "SOURCE, false, false", "REMOTE, false, true"})
+  void eitherSiteRevealsALostRecord(Site site, boolean isAuthentic, boolean expectsRecord)
+      throws IOException {
+    storeLostTerm(isAuthentic ? keys : MasterKeys.generate());
+
+    LostRecords.maybeCreateRecord(fixture.catalog, site, sites.get(site).readState(TENANT), keys);
+
+    assertThat(fixture.catalog.refresh().controls().primary() != null).isEqualTo(expectsRecord);
   }
 
   private void storeLostTerm(MasterKeys tagKeys) throws IOException {

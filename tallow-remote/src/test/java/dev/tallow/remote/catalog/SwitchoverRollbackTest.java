@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static dev.tallow.remote.catalog.RepositoryFixture.TENANT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tallow.common.model.Event;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
@@ -12,7 +13,6 @@ import dev.tallow.common.primary.Term;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rollbacks of a site or of the repository that coincide with a switchover. */
 class SwitchoverRollbackTest extends SiteLogTestBase {
@@ -20,9 +20,6 @@ class SwitchoverRollbackTest extends SiteLogTestBase {
   private boolean isRolledBack;
 
   @Test
-  @ExpectedToFail(
-      value = "a site that has lost its activation looks like one that never had it",
-      withExceptions = AssertionError.class)
   void newPrimaryThatLosesItsActivationIsNotWritableAgainWithoutAGap() throws IOException {
     completeDrain();
     String drainingText = remote.text;
@@ -36,6 +33,7 @@ class SwitchoverRollbackTest extends SiteLogTestBase {
             // The writes that the site acknowledges from now on are lost with its record.
             isRolledBack = true;
             remote.text = drainingText;
+            remote.masterStartTime = fixture.time.get();
           }
         };
 
@@ -48,6 +46,67 @@ class SwitchoverRollbackTest extends SiteLogTestBase {
   }
 
   @Test
+  void logContinuesAfterTheGapOfAMasterRestartDuringTheActivation() throws IOException {
+    completeDrain();
+    sites.get(Site.SOURCE).onRecord = () -> remote.masterStartTime = 2;
+    reportIdle(Site.REMOTE);
+
+    reportIdle(Site.REMOTE);
+
+    CatalogState state = fixture.catalog.refresh();
+    assertThat(remote.getRole()).isEqualTo(SiteRole.PRIMARY);
+    assertThat(readRequest().error()).isNull();
+    assertThat(state.events())
+        .filteredOn(event -> event.type() == Event.Type.CAPTURE_LOSS)
+        .hasSize(1);
+    assertThat(state.logEnd()).isGreaterThan(readRecord().getLogBoundary() + 1);
+  }
+
+  @Test
+  void masterRestartAfterTheActivationLeavesNoGap() throws IOException {
+    completeDrain();
+    remote.onRecord = () -> remote.masterStartTime++;
+
+    reportIdle(Site.REMOTE);
+
+    assertThat(remote.getRole()).isEqualTo(SiteRole.PRIMARY);
+    assertThat(fixture.catalog.refresh().log()).allMatch(segment -> segment.gap() == null);
+  }
+
+  @Test
+  void promotedSiteThatLosesItsActivationIsReported() throws IOException {
+    remote.onRecord =
+        () -> {
+          if (!isRolledBack) {
+            isRolledBack = true;
+            remote.text = null;
+            remote.masterStartTime = fixture.time.get();
+          }
+        };
+
+    new PrimaryCoordinator(fixture.catalog, sites::get, () -> keys, () -> 1, fixture.clock)
+        .promoteSite(Site.REMOTE);
+    runSteps();
+
+    assertThat(remote.getRole()).isEqualTo(SiteRole.PRIMARY);
+    assertThat(fixture.catalog.refresh().events())
+        .anyMatch(event -> event.type() == Event.Type.CAPTURE_LOSS);
+  }
+
+  @Test
+  void siteStaysFencedIfTheRepositoryHasPassedItsRevision() throws IOException {
+    storeLostFence();
+    for (int count = 0; count < 2; count++) {
+      fixture.catalog.updateControls(
+          controls -> controls.withPrimary(controls.getPrimary().advanceRevision()));
+    }
+
+    runSteps();
+
+    assertThat(remote.getRole()).isEqualTo(SiteRole.FENCED);
+  }
+
+  @Test
   void siteStaysFencedAfterTheRepositoryHasLostItsFence() throws IOException {
     storeLostFence();
 
@@ -57,9 +116,6 @@ class SwitchoverRollbackTest extends SiteLogTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "every revision of an earlier term counts as known",
-      withExceptions = AssertionError.class)
   void siteStaysFencedIfASwitchoverIsCancelledBeforeItAnswers() throws IOException {
     storeLostFence();
     remote.isDown = true;

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
+import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.SealRequests;
@@ -20,6 +21,7 @@ import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.failover.BranchHandover;
 import dev.tallow.remote.primary.DeposedPrimaries;
+import dev.tallow.remote.primary.LostRecords;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.PrimaryCoordinator.Outcome;
 import dev.tallow.remote.primary.PrimarySite;
@@ -94,7 +96,12 @@ public final class PrimaryService {
       StandbyService standbys,
       Function<Site, SealRequests> seals) {
     PrimaryService service = new PrimaryService(context, repository, standbys, seals);
-    context.tasks().repeat("lost-records", () -> CHECK_INTERVAL, service::detectLostRecords);
+    for (Site site : Site.values()) {
+      context
+          .tasks()
+          .repeat(
+              "lost-records-" + site, () -> CHECK_INTERVAL, () -> service.detectLostRecords(site));
+    }
     // While a site is silent, the checks of all other tenants wait for it.
     PartitionedJob<TenantId> job =
         new PartitionedJob<>(
@@ -184,34 +191,26 @@ public final class PrimaryService {
     }
   }
 
-  /**
-   * A record in the catalog makes the coordinator compare the sites, and recover the lost terms.
-   */
-  private void detectLostRecords() {
-    HBasePrimarySite remote = standbys.getClusters().getStandby(Site.REMOTE).getRecords();
+  private void detectLostRecords(Site site) {
     try {
-      Set<String> namespaces = remote.listNamespaces();
+      HBasePrimarySite records = standbys.getClusters().getStandby(site).getRecords();
+      Set<String> namespaces = records.listNamespaces();
       TenantLoops.runEach(
           context.listOwnedTenants(),
           tenant -> {
             if (namespaces.contains(tenant.name())
-                && repository.findControls(tenant).primary() == null
-                && remote
-                    .findRecord(tenant.name())
-                    .filter(record -> record.tenant().equals(tenant))
-                    .isPresent()) {
-              repository
-                  .open(tenant)
-                  .updateControls(
-                      controls ->
-                          controls.primary() != null
-                              ? controls
-                              : controls.withPrimary(controls.getPrimary().advanceRevision()));
+                && repository.findControls(tenant).primary() == null) {
+              LostRecords.maybeCreateRecord(
+                  repository.open(tenant), site, records.readState(tenant), readKeys());
             }
           });
+    } catch (ConfigException e) {
+      // No tenant can switch over without source.hbase-config.
+      LoggerFactory.getLogger(PrimaryService.class)
+          .debug("cannot compare the {} site's records: {}", site, e.toString());
     } catch (IOException e) {
       LoggerFactory.getLogger(PrimaryService.class)
-          .warn("cannot compare the remote site's records: {}", e.toString());
+          .warn("cannot compare the {} site's records: {}", site, e.toString());
     }
   }
 
@@ -231,11 +230,14 @@ public final class PrimaryService {
     }
   }
 
+  private MasterKeys readKeys() throws IOException {
+    return MasterKeys.read(Path.of(context.settings().get().get(RepositorySettings.KEY_FILE)));
+  }
+
   private PrimaryCoordinator createCoordinator(TenantCatalog catalog) throws IOException {
     StandbyContext standby = standbys.createContext(catalog);
     Map<Site, PrimarySite> sites = new EnumMap<>(Site.class);
-    MasterKeys keys =
-        MasterKeys.read(Path.of(context.settings().get().get(RepositorySettings.KEY_FILE)));
+    MasterKeys keys = readKeys();
     return new PrimaryCoordinator(
         catalog,
         site ->

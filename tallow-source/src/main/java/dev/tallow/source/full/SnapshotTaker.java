@@ -198,6 +198,9 @@ public final class SnapshotTaker {
 
     /** Returns whether every snapshot is taken. A failure keeps the earlier tables' snapshots. */
     private boolean takeSnapshots() throws IOException, InterruptedException {
+      if (listing == null && !verifyPrimaryRole()) {
+        return false;
+      }
       // Outside the gate, which would count the retries as snapshots and pause all other tenants.
       if (stall != null && listing != null) {
         Optional<String> offline =
@@ -222,6 +225,19 @@ public final class SnapshotTaker {
           gate.leave();
         }
       }
+      return true;
+    }
+
+    /** Only a repository that has lost a change of primary requests a full from the other site. */
+    private boolean verifyPrimaryRole() throws IOException {
+      if (context.source().isSecondarySite(tenant)) {
+        recordFailure(
+            "the repository has lost a change of primary, and takes this site's read-only copy for the primary",
+            "let the servers reach both sites' HBase; if the remote site is lost, run 'tallow standby promote %s --to source --offline'"
+                .formatted(tenant));
+        return false;
+      }
+      stall = null;
       return true;
     }
 

@@ -77,6 +77,21 @@ class FullQueueTest extends FullSimulationTestBase {
     assertThat(simulation.runFull(offline).state()).isEqualTo(Backup.State.COMPLETE);
   }
 
+  @Test
+  void standbyGetsNoBaselineUntilItIsPrimaryAndDelaysNoOtherTenant() throws Exception {
+    simulation =
+        new FullSimulation(directory.resolve("standby"), 1, Map.of("full.admission-size", "1KB"));
+    simulation.source.secondaryTenants.add("standby");
+    TenantCatalog standby = startBaseline("standby", 100);
+
+    assertThat(simulation.runFull(startBaseline("larger", 200)).state())
+        .isEqualTo(Backup.State.COMPLETE);
+
+    assertThat(standby.refresh().listRunningFulls()).hasSize(1);
+    simulation.source.secondaryTenants.clear();
+    assertThat(simulation.runFull(standby).state()).isEqualTo(Backup.State.COMPLETE);
+  }
+
   private TenantCatalog startBaseline(String tenant, int rowCount) throws IOException {
     putRows(simulation.source.getTable(tenant, TABLE), rowCount, 1, 100);
     TenantCatalog added = simulation.addTenant(tenant);

@@ -41,6 +41,7 @@ final class SimulatedSource implements SnapshotSource {
   TableHook beforeSnapshot = table -> {};
   Runnable afterSnapshot = () -> {};
   final Set<String> offlineTenants = new HashSet<>();
+  final Set<String> secondaryTenants = new HashSet<>();
   final Set<String> unreadableSnapshots = new HashSet<>();
 
   /** The tables with a cell whose file every snapshot lacks. */
@@ -114,6 +115,11 @@ final class SimulatedSource implements SnapshotSource {
   @Override
   public synchronized String newSnapshotName() {
     return "snapshot-" + snapshotCount++;
+  }
+
+  @Override
+  public boolean isSecondarySite(String tenant) {
+    return secondaryTenants.contains(tenant);
   }
 
   @Override

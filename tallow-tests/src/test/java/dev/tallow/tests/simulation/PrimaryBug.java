@@ -19,6 +19,8 @@ enum PrimaryBug {
   RECORD_SURVIVES_ROLLBACK,
   /** R7: a request from before a rollback is accepted after it. */
   REQUEST_OUTLIVES_MASTER,
+  /** R7: a rollback leaves the master's start time as it was. */
+  ROLLBACK_KEEPS_MASTER,
   /** R7: a standby that is ahead of the repository is loaded again. */
   STANDBY_AHEAD_IS_RELOADED,
   /** R8 and R9: a record that the source has made passes as authentic. */

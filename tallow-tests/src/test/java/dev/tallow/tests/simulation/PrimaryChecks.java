@@ -13,6 +13,7 @@ import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.tests.simulation.PrimaryTable.Change;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,6 +33,9 @@ final class PrimaryChecks {
 
   /** The writes that a rejoin has saved as side history. */
   final Set<Long> savedWriteIds = new TreeSet<>();
+
+  /** The terms whose primary was writable, and then returned to an earlier term. */
+  final Set<Term> lostActivations = new HashSet<>();
 
   final Map<String, Site> fullSites = new HashMap<>();
 
@@ -117,6 +121,14 @@ final class PrimaryChecks {
     if (term.cause() == Term.Cause.SWITCHOVER && !model.isWritable()) {
       CatalogState state = simulation.readCatalog();
       if (state.controls().getPrimary().getTerm().equals(term)) {
+        if (lostActivations.contains(term)) {
+          simulation.scheduler.count("repeated activation");
+          require(
+              state.listSegments(term.boundaryTime(), Long.MAX_VALUE).stream()
+                  .anyMatch(segment -> segment.gap() != null),
+              "LostActivationIsReported",
+              next);
+        }
         findImage(state)
             .ifPresent(
                 image ->

@@ -9,6 +9,7 @@ import dev.tallow.common.primary.PrimaryRecord.Phase;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.remote.primary.PrimaryCoordinator;
+import dev.tallow.remote.primary.TermChanges;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -121,6 +122,24 @@ class PrimaryRollbackTest {
     runAllSteps();
 
     assertThat(source.isWritable()).isTrue();
+  }
+
+  @Test
+  void siteWhoseFenceTheRepositoryHasLostKeepsItsWrites() throws IOException {
+    Runnable rollback = simulation.takeRepositorySnapshot();
+    remote.table.writeIds().add(WRITE_ID);
+    simulation.catalog.commit(update -> TermChanges.fenceStandby(update, 1, "it is ahead"));
+    runAllSteps();
+
+    rollback.run();
+    remote.unreachableUntil = Long.MAX_VALUE;
+    createCoordinator().requestSwitchover(Site.REMOTE, Duration.ZERO);
+    runAllSteps();
+    remote.unreachableUntil = 0;
+    runAllSteps();
+
+    assertThat(remote.opened.role()).isEqualTo(SiteRole.FENCED);
+    assertThat(remote.table.writeIds()).contains(WRITE_ID);
   }
 
   private void rollBackDuringActivation(Runnable rollback) throws IOException {

@@ -46,6 +46,8 @@ final class PrimarySimulation {
     REPOSITORY_ROLLBACK,
     SOURCE_ROLLBACK,
     REMOTE_ROLLBACK,
+    /** A new primary returns to its state just before its activation. */
+    ACTIVATION_ROLLBACK,
     PROMOTIONS,
     OFFLINE_PROMOTION,
     COMPROMISED_SOURCE
@@ -276,6 +278,15 @@ final class PrimarySimulation {
       checks.isPlanned = false;
       rollback.run();
     };
+  }
+
+  /** Runs just before {@code site} stores the record that makes it the new primary. */
+  void maybeScheduleActivationRollback(Site site) {
+    if (faults.contains(Fault.ACTIVATION_ROLLBACK)
+        && scheduler.injectsFaults()
+        && scheduler.drawBoolean(0.5)) {
+      scheduler.schedule(1 + scheduler.drawMillis(1), takeSiteSnapshot(site)::run);
+    }
   }
 
   /** Returns the text of a term that the source makes for itself. */

@@ -39,6 +39,8 @@ class PrimarySimulationTest {
           REPOSITORY_ROLLBACK, 'rollback of repository in ;rollback of repository to ;RECOVERY at remote;RECOVERY at source;standby ahead'
           SOURCE_ROLLBACK, 'rollback of source in ;needs operator'
           REMOTE_ROLLBACK, 'rollback of remote in ;needs operator'
+          ACTIVATION_ROLLBACK, 'repeated activation'
+          ACTIVATION_ROLLBACK REPOSITORY_ROLLBACK, 'repeated activation'
           REMOTE_ROLLBACK REPOSITORY_ROLLBACK, 'rollback of repository to ;needs operator'
           SOURCE_ROLLBACK REPOSITORY_ROLLBACK PROMOTIONS, 'rollback of source in '
           REPOSITORY_ROLLBACK PROMOTIONS, 'rollback of repository to '
@@ -83,6 +85,7 @@ class PrimarySimulationTest {
     "UNCONDITIONAL_RECORD, '', OnePrimary",
     "RECORD_SURVIVES_ROLLBACK, REMOTE_ROLLBACK, SwitchoverActivatesCompleteSite",
     "REQUEST_OUTLIVES_MASTER, REMOTE_ROLLBACK, SwitchoverActivatesCompleteSite",
+    "ROLLBACK_KEEPS_MASTER, ACTIVATION_ROLLBACK, LostActivationIsReported",
     "STANDBY_AHEAD_IS_RELOADED, SOURCE_ROLLBACK REPOSITORY_ROLLBACK, OnlyCopySurvives",
     "SOURCE_HAS_MASTER_KEY, OFFLINE_PROMOTION, OfflineTermNeedsAcceptance",
     "SOURCE_HAS_MASTER_KEY, COMPROMISED_SOURCE, PromotionIgnoresSource",

@@ -174,7 +174,10 @@ final class PrimarySiteModel {
     boolean wasPrepared = isPrepared;
     long savedSequenceId = sequenceId;
     return () -> {
-      masterStartTime = scheduler.getTime();
+      SiteRecord lost = opened;
+      if (simulation.bug != PrimaryBug.ROLLBACK_KEEPS_MASTER) {
+        masterStartTime = scheduler.getTime();
+      }
       table = savedTable;
       sequenceId = savedSequenceId;
       queue.clear();
@@ -187,6 +190,9 @@ final class PrimarySiteModel {
         appliedText = savedAppliedText;
       }
       opened = parseRecord();
+      if (lost.role() == SiteRole.PRIMARY && !lost.term().equals(opened.term())) {
+        simulation.checks.lostActivations.add(lost.term());
+      }
       if (opened.term().primary() == site) {
         // Capture finds the rollback of a site that it reads.
         long to = Math.max(getClockTime(), sealedTo) + 1;
@@ -206,6 +212,10 @@ final class PrimarySiteModel {
     if (!isUnchanged && simulation.bug != PrimaryBug.UNCONDITIONAL_RECORD) {
       scheduler.count("refused record");
       throw new IOException("the record has changed");
+    }
+    if (opened.role() == SiteRole.STANDBY
+        && SiteRecord.tryParse(text).orElseThrow().role() == SiteRole.PRIMARY) {
+      simulation.maybeScheduleActivationRollback(site);
     }
     recordText = text;
     pastTexts.add(text);
