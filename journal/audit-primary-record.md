@@ -28,5 +28,7 @@ No history without a promotion or a site's rollback had two writable sites.
 
 ## Read, and not tried
 
+Both were confirmed and fixed later: [the first](bug-rollback-during-activation-is-silent.md), [the second](bug-lost-fence-becomes-standby.md).
+
 - A new primary is writable in phase `ACTIVATING`. If it returns to its `DRAINING` state then, it is activated again, and no gap or event names the writes in between.
 - Revisions have no random id. After a rollback of the repository, a cancellation while the standby does not answer makes `includes` accept that site's lost `FENCED` record, and the site becomes a standby again.

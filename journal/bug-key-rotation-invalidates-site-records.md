@@ -5,5 +5,5 @@
 - **Cause.** The sites' records are tagged with a master key, and nothing tagged them again before `keys retire` dropped it. The catalog hid that until it was lost.
 - **Fix.** The remote site's record counts without its tag, which exists only because the source is not trusted. `RecordTags` tags the source's record again within about 10 s of a server's getting a new key, or once the source answers.
 - **Cost.** One call to the source for each switched tenant after a server's start or a new key.
-- **Still open.** While the repository is empty and the remote HBase does not answer, nothing names the primary, and the source's standby is backed up. The servers withdraw that log once the remote site answers.
+- **Related.** [A silent remote HBase](bug-standby-is-backed-up-while-recovery-waits.md) had the same symptom.
 - **Tests.** `SiteRecordRecoveryTest`.
