@@ -30,6 +30,7 @@ import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
 import org.apache.hadoop.hbase.client.ConnectionFactory;
+import org.apache.hadoop.hbase.ipc.RpcControllerFactory;
 import org.apache.hadoop.hbase.security.UserProvider;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.FSUtils;
@@ -68,6 +69,8 @@ public final class HBaseSite implements Closeable {
     configuration.setBoolean(CommonConfigurationKeysPublic.FS_AUTOMATIC_CLOSE_KEY, false);
     configuration.setBoolean(
         UNPROTECTED_COPIES_KEY, settings.get(SiteSettings.ALLOW_UNPROTECTED_COPIES));
+    configuration.set(
+        RpcControllerFactory.CUSTOM_CONTROLLER_CONF_KEY, RecordTablePriority.class.getName());
     HdfsClients.requireCurrentReads(configuration);
     HdfsClients.limitConnectTimeout(configuration);
     HdfsClients.limitNameNodeTimeout(configuration);

@@ -18,6 +18,12 @@ public final class TaskPipeline implements Closeable {
   private final int maxPendingCount;
   private final Deque<FutureTask<Boolean>> pending = new ArrayDeque<>();
 
+  /** Calls {@link #submitTask} for each task. */
+  @FunctionalInterface
+  public interface Producer {
+    void submitTasks() throws IOException;
+  }
+
   public TaskPipeline(Executor executor, int maxPendingCount) {
     this.executor = executor;
     this.maxPendingCount = maxPendingCount;
@@ -36,6 +42,22 @@ public final class TaskPipeline implements Closeable {
             });
     pending.add(future);
     executor.execute(future);
+  }
+
+  /**
+   * Runs {@code producer}, and then closes this. Unlike a try-with-resources statement, it accepts
+   * that a task and the producer throw the same exception, as those that share a request do.
+   */
+  public void runProducer(Producer producer) throws IOException {
+    Closer closer = Closer.create();
+    closer.register(this);
+    try {
+      producer.submitTasks();
+    } catch (Throwable e) {
+      throw closer.rethrow(e);
+    } finally {
+      closer.close();
+    }
   }
 
   private static void finishTask(FutureTask<Boolean> task) throws IOException {

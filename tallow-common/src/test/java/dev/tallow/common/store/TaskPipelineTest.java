@@ -28,6 +28,24 @@ class TaskPipelineTest {
   }
 
   @Test
+  void failureThatTasksShareIsThrownUnchanged() {
+    RuntimeException failure = new IllegalStateException("the shared request failed");
+
+    assertThatThrownBy(
+            () ->
+                pipeline.runProducer(
+                    () -> {
+                      for (int index = 0; index < 3; index++) {
+                        pipeline.submitTask(
+                            () -> {
+                              throw failure;
+                            });
+                      }
+                    }))
+        .isSameAs(failure);
+  }
+
+  @Test
   void closeThrowsAFailureAfterEveryTaskHasEnded() throws IOException {
     pipeline.submitTask(() -> finishedIndexes.add(0));
     pipeline.submitTask(

@@ -65,7 +65,7 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
   @Override
   public void markPromoted(TenantId holder, long epoch) throws IOException {
     try (HBaseReplica replica =
-        new HBaseReplica(standby.acquireSession(holder.name()), site, holder, epoch, null)) {
+        new HBaseReplica(standby.acquireSession(holder.name()), standby, holder, epoch, null)) {
       replica.markPromoted();
     }
   }

@@ -58,6 +58,7 @@ final class HBaseReplica implements StandbyReplica {
   /** Not bound to the session, which may write only to fenced namespaces. */
   private final HBaseSite site;
 
+  private final MarkClient marks;
   private final TenantId tenant;
   private final String namespace;
   private final Fence fence;
@@ -71,9 +72,14 @@ final class HBaseReplica implements StandbyReplica {
   private final Map<String, TableSchema> schemas = new ConcurrentHashMap<>();
 
   HBaseReplica(
-      Session session, HBaseSite site, TenantId tenant, long epoch, @Nullable ReturnBudget budget) {
+      Session session,
+      HBaseStandby standby,
+      TenantId tenant,
+      long epoch,
+      @Nullable ReturnBudget budget) {
     this.budget = budget;
-    this.site = site;
+    this.site = standby.getSite();
+    this.marks = standby.getMarkClient();
     this.session = session;
     this.tenant = tenant;
     this.namespace = tenant.name();
@@ -425,12 +431,12 @@ final class HBaseReplica implements StandbyReplica {
 
   @Override
   public void recordTarget(StandbyCluster.Target target) throws IOException {
-    session.getMarkClient().recordTarget(tenant, fence.epoch(), target);
+    marks.recordTarget(tenant, fence.epoch(), target);
   }
 
   @Override
   public void advanceMark(long expectedTime, long time) throws IOException {
-    session.getMarkClient().advanceMark(tenant, fence.epoch(), expectedTime, time);
+    marks.advanceMark(tenant, fence.epoch(), expectedTime, time);
   }
 
   @Override

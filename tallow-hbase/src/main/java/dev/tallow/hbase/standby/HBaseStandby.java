@@ -31,6 +31,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
   private final HBaseSite site;
   private final Map<String, Session> sessionsById = new MapMaker().weakValues().makeMap();
   private final ScrubClient scrubClient;
+  private final MarkClient markClient;
   private final HBasePrimarySite records;
   private final @Nullable ReturnBudget budget;
   private Session session;
@@ -46,6 +47,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
     this.budget = budget;
     this.site = site;
     this.scrubClient = new ScrubClient(site);
+    this.markClient = new MarkClient(site);
     this.session = createSession();
   }
 
@@ -60,6 +62,10 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
 
   public HBaseSite getSite() {
     return site;
+  }
+
+  MarkClient getMarkClient() {
+    return markClient;
   }
 
   public HBasePrimarySite getRecords() {
@@ -156,7 +162,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
   HBaseReplica claimFence(TenantId tenant, long epoch, boolean suspendsAttributes)
       throws IOException {
     HBaseReplica replica =
-        new HBaseReplica(acquireSession(tenant.name()), site, tenant, epoch, budget);
+        new HBaseReplica(acquireSession(tenant.name()), this, tenant, epoch, budget);
     try {
       replica.installFence(suspendsAttributes, records);
       if (suspendsAttributes) {
@@ -190,7 +196,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
       throw new IOException(
           "the standby of %s has fence %s, not one of epoch %d".formatted(tenant, fence, epoch));
     }
-    return new HBaseReplica(joinSession(secret), site, tenant, epoch, budget);
+    return new HBaseReplica(joinSession(secret), this, tenant, epoch, budget);
   }
 
   private synchronized Session joinSession(String secret) {
@@ -246,6 +252,7 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
   @Override
   public synchronized void close() throws IOException {
     try (scrubClient;
+        markClient;
         records) {
       session.release();
     }

@@ -44,7 +44,6 @@ final class Session {
   private final Set<String> usedNamespaces = new HashSet<>();
   private final CellBlockClient blockClient = new CellBlockClient(this);
   private final RowReadClient rowClient = new RowReadClient(this);
-  private final MarkClient markClient;
   private @Nullable AsyncConnection asyncConnection;
   private int referenceCount = 1;
 
@@ -60,7 +59,6 @@ final class Session {
   Session(HBaseSite remote, String secret, @Nullable ReturnBudget budget) {
     this.budget = budget;
     this.secret = secret;
-    markClient = new MarkClient(remote);
     id = computeId(secret);
     attributes =
         Map.of(
@@ -98,10 +96,6 @@ final class Session {
     if (budget != null) {
       budget.acquireBytes(cells.stream().mapToLong(Cell::rawSize).sum());
     }
-  }
-
-  MarkClient getMarkClient() {
-    return markClient;
   }
 
   RowReadClient getRowClient() {

@@ -62,6 +62,28 @@ class RequestCoalescerTest {
   }
 
   @Test
+  void fullRequestsAreLimitedInNumberAndSize() throws Exception {
+    for (int index = 0; index < 4; index++) {
+      coalescer.addItem("slow", 1 << 20);
+      assertThat(requests.take()).containsExactly("slow");
+    }
+    List.of("a", "b", "c").forEach(item -> coalescer.addItem(item, 4 << 20));
+    slowReply.countDown();
+
+    assertThat(List.of(requests.take(), requests.take()))
+        .containsExactlyInAnyOrder(List.of("a", "b"), List.of("c"));
+  }
+
+  @Test
+  void blockedRequestsAtTheLimitBlockNoLaterItem() throws Exception {
+    for (int index = 0; index < 4; index++) {
+      coalescer.addItem("slow", 1 << 20);
+    }
+
+    assertThat(coalescer.sendItem("abc", 1)).isEqualTo(3);
+  }
+
+  @Test
   void failedRequestIsNotRepeated() throws Exception {
     var other = coalescer.addItem("a", 1);
 

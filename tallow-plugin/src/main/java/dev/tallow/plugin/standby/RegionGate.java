@@ -176,7 +176,10 @@ final class RegionGate {
       loadFence(region);
     }
     if (fence == null) {
-      Fence.checkCaller(namespace, null);
+      // Appliers write their marks as cell blocks, and a late mark lowers nothing.
+      if (!region.getRegionInfo().getTable().equals(SourcePeerFilter.RECORD_TABLE)) {
+        Fence.checkCaller(namespace, null);
+      }
       return;
     }
     // Writes to a promoted copy are tracked too, because a failback drains them.

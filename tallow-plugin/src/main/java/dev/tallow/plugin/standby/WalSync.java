@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.NotServingRegionException;
@@ -21,15 +22,25 @@ import org.apache.hadoop.hbase.wal.WAL;
  *
  * <p>HBase skips a forced sync if it has already flushed the appends without one, so a small marker
  * is appended and synced instead. That covers only the current file, and a roll closes a file
- * without a disk sync. So a roll waits briefly for the open sections, and those that it overtakes
- * fail. It cannot wait longer, because a sync on a broken pipeline waits for the roll.
+ * without a disk sync. So a roll waits for the open sections, and those that it overtakes fail. A
+ * sync on a broken pipeline waits for the roll, so a roll after an error waits only briefly.
  */
 final class WalSync implements WALActionsListener {
-  private static final long WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  /** Also the longest delay of a roll whose pipeline breaks after it was requested. */
+  private static final long WAIT_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  private static final long ERROR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final byte[] MARKER = Bytes.toBytes("TALLOW::SYNC");
+
+  private final Object syncLock = new Object();
+  private final AtomicLong startedSyncCount = new AtomicLong();
+
+  /** The last sync that has succeeded. Guarded by {@link #syncLock}. */
+  private long lastSyncNumber;
 
   private int sectionCount;
   private boolean rolling;
+  private boolean isPipelineBroken;
 
   /** Increases before and after the WAL's file changes. */
   private long rollStepCount;
@@ -74,13 +85,28 @@ final class WalSync implements WALActionsListener {
       if (!hasTried) {
         hasTried = true;
         try {
-          syncMarker();
+          syncOrJoin();
           requireNoRoll(startStepCount);
         } catch (IOException e) {
           result = Optional.of(e);
         }
       }
       return result;
+    }
+
+    /**
+     * A DataNode syncs a file's packets one after the other, so the sections that end during one
+     * sync share the next.
+     */
+    private void syncOrJoin() throws IOException {
+      long earlierCount = startedSyncCount.get();
+      synchronized (syncLock) {
+        if (lastSyncNumber <= earlierCount) {
+          long number = startedSyncCount.incrementAndGet();
+          syncMarker();
+          lastSyncNumber = number;
+        }
+      }
     }
 
     /** A marker must precede its region's closing, which stores the last sequence id. */
@@ -125,6 +151,13 @@ final class WalSync implements WALActionsListener {
   }
 
   @Override
+  public synchronized void logRollRequested(RollRequestReason reason) {
+    isPipelineBroken |=
+        reason == RollRequestReason.ERROR || reason == RollRequestReason.LOW_REPLICATION;
+    notifyAll();
+  }
+
+  @Override
   public synchronized void preLogRoll(Path oldPath, Path newPath) {
     rolling = true;
     waitUntil(() -> sectionCount == 0);
@@ -134,16 +167,22 @@ final class WalSync implements WALActionsListener {
   @Override
   public synchronized void postLogRoll(Path oldPath, Path newPath) {
     rolling = false;
+    isPipelineBroken = false;
     rollStepCount++;
     notifyAll();
   }
 
   /** Returns after {@link #WAIT_NANOS} at the latest. */
   private synchronized void waitUntil(BooleanSupplier condition) {
-    long deadline = System.nanoTime() + WAIT_NANOS;
+    long startNanos = System.nanoTime();
     try {
-      while (!condition.getAsBoolean() && deadline - System.nanoTime() > 0) {
-        TimeUnit.NANOSECONDS.timedWait(this, deadline - System.nanoTime());
+      while (!condition.getAsBoolean()) {
+        long remainingNanos =
+            startNanos + (isPipelineBroken ? ERROR_WAIT_NANOS : WAIT_NANOS) - System.nanoTime();
+        if (remainingNanos <= 0) {
+          return;
+        }
+        TimeUnit.NANOSECONDS.timedWait(this, remainingNanos);
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

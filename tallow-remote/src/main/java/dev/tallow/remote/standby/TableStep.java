@@ -141,16 +141,18 @@ final class TableStep {
   private void writeBatches(RowBatches batches) throws IOException {
     if (range.method() == TableRange.WriteMethod.MUTATIONS) {
       // No two batches have a row in common.
-      try (TaskPipeline writes = input.openWritePipeline()) {
-        while (batches.hasNext()) {
-          List<Cell> batch = prepareBatch(batches);
-          if (batches.hasNext()) {
-            writes.submitTask(() -> writeBatch(batch));
-          } else {
-            writeBatch(batch);
-          }
-        }
-      }
+      TaskPipeline writes = input.openWritePipeline();
+      writes.runProducer(
+          () -> {
+            while (batches.hasNext()) {
+              List<Cell> batch = prepareBatch(batches);
+              if (batches.hasNext()) {
+                writes.submitTask(() -> writeBatch(batch));
+              } else {
+                writeBatch(batch);
+              }
+            }
+          });
     } else if (batches.hasNext()) {
       Deque<Cell> batch = new ArrayDeque<>();
       replica.loadCells(

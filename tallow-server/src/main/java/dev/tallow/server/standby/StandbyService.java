@@ -53,8 +53,11 @@ import org.slf4j.LoggerFactory;
 public final class StandbyService implements Closeable {
   private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-  /** Beside {@link StandbySettings#THREADS}. Steps that run at once share their requests. */
-  private static final int SHORT_STEP_THREAD_COUNT = 112;
+  /**
+   * Beside {@link StandbySettings#THREADS}. Steps that run at once share their requests, so a
+   * server takes at most this many steps in the time of three disk syncs.
+   */
+  private static final int SHORT_STEP_THREAD_COUNT = 496;
 
   /** One decides rows while the others wait for its writes. */
   private static final int THREADS_PER_RANGE = 3;

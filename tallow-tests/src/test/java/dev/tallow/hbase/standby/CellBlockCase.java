@@ -7,6 +7,7 @@ import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.SchemaConverter;
+import dev.tallow.remote.standby.StandbyCluster.Target;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.IOException;
 import java.util.List;
@@ -47,6 +48,16 @@ public final class CellBlockCase {
 
         assertThat(session.getRowClient().requestRows(TABLE, rows))
             .isEqualTo(new RowReadClient.Result(CELLS, List.of()));
+
+        TenantId tenant = new TenantId("blocks", 1);
+        replica.recordTarget(Target.ofCommitted(1));
+        Target target = Target.ofShortStep(1, 2);
+        assertThat(
+                standby
+                    .getMarkClient()
+                    .tryWriteBlock(List.of(StandbyMarks.createTargetPut(tenant, 1, target))))
+            .isTrue();
+        assertThat(standby.inspect("blocks").orElseThrow().target()).isEqualTo(target);
 
         replica.setTableEnabled("t", false);
         replica.setTableEnabled("t", true);

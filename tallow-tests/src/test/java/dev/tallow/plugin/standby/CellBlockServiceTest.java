@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.tests.plugin.LocalRegions;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.FutureTask;
 import org.apache.hadoop.hbase.ArrayBackedTag;
 import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.TagUtil;
@@ -91,6 +93,28 @@ class CellBlockServiceTest {
 
     region.setCoprocessorHost(null);
     assertThat(sendRequest()).containsExactly(WRITTEN);
+  }
+
+  @Test
+  void rollWaitsForARequestThatTakesASecond() throws Exception {
+    FutureTask<?> roll = new FutureTask<>(() -> region.getWAL().rollWriter(/* force= */ true));
+    LocalRegions.loadObserver(
+        region,
+        new RegionObserver() {
+          @Override
+          public void postBatchMutateIndispensably(
+              ObserverContext<RegionCoprocessorEnvironment> context,
+              MiniBatchOperationInProgress<Mutation> batch,
+              boolean success)
+              throws IOException {
+            new Thread(roll).start();
+            IoFutures.waitForCompletion(roll, 1000);
+          }
+        });
+    addBlock("open", createCell("a", "f", CellType.PUT, Cell.EMPTY));
+
+    assertThat(sendRequest()).containsExactly(WRITTEN);
+    roll.get();
   }
 
   private static Cell createCell(String row, String family, CellType type, byte[] tags) {
