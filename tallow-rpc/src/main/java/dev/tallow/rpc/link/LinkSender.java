@@ -114,7 +114,7 @@ public final class LinkSender implements Closeable {
   }
 
   /** Sends a request of {@code tenant} to the server that owns {@code routingKey}. */
-  CompletableFuture<byte[]> send(
+  public CompletableFuture<byte[]> send(
       String tenant, String routingKey, TrafficClass trafficClass, Request request) {
     return send(Map.of(tenant, 1.0), routingKey, trafficClass, request);
   }

@@ -15,12 +15,13 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Arrays;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One agent's share of a backlog that outlasts the measurement. Like a shipper, it takes the
@@ -49,13 +50,15 @@ final class BacklogLoad {
    *
    * @param failedRequestCount includes the warm-up
    * @param maxControlMillis the longest time from a small request to its response
+   * @param passMillis for each pass of the live log, the time until its last receipt
    */
   record Result(
       double goodputMbps,
       long failedRequestCount,
       long maxControlMillis,
       double cpuCores,
-      int connectionCount) {}
+      int connectionCount,
+      List<Long> passMillis) {}
 
   BacklogLoad(
       LinkSender sender,
@@ -81,12 +84,22 @@ final class BacklogLoad {
   void sendBacklogs(int agentIndex, int agentCount) throws InterruptedException {
     double totalBytes =
         options.linkMbps * 125_000 * (options.warmUpSeconds + options.seconds) * BACKLOG_MARGIN;
-    double weightSum =
-        IntStream.rangeClosed(1, options.tenantCount).mapToDouble(rank -> 1.0 / rank).sum();
-    for (int index = options.tenantCount - 1; index >= 0; index--) {
+    int tenantCount = Math.min(options.tenantCount, options.backlogTenantCount);
+    for (int index = tenantCount - 1; index >= 0; index--) {
       if (index % agentCount == agentIndex) {
-        sendBacklog("tenant" + index, (long) (totalBytes / weightSum / (index + 1)));
+        sendBacklog(
+            "tenant" + index, (long) (totalBytes * LoadOptions.computeShare(index, tenantCount)));
       }
+    }
+  }
+
+  /** Sends this agent's chunks of one endless full, each to any server. */
+  void sendFull(long bufferSize) throws InterruptedException {
+    Semaphore chunks = new Semaphore(Ints.saturatedCast(Math.max(1, bufferSize / PART_BYTES)));
+    while (true) {
+      chunks.acquire();
+      sendRequest("full", UUID.randomUUID().toString(), trafficClass, content)
+          .whenComplete((ignored, failure) -> chunks.release());
     }
   }
 
@@ -100,24 +113,25 @@ final class BacklogLoad {
           unsentBytes < content.length ? Arrays.copyOf(content, (int) unsentBytes) : content;
       bufferBytes.acquire(part.length);
 
-      sendRequest(tenant, trafficClass, part)
+      sendRequest(tenant, tenant, trafficClass, part)
           .whenComplete((ignored, failure) -> bufferBytes.release(part.length));
     }
   }
 
-  private CompletableFuture<byte[]> sendRequest(String tenant, TrafficClass type, byte[] payload) {
+  CompletableFuture<byte[]> sendRequest(
+      String tenant, String routingKey, TrafficClass type, byte[] payload) {
     byte[] header =
         ByteBuffer.allocate(2 * Long.BYTES)
             .putLong(Checksums.compute(payload))
             .putLong(requestCount.incrementAndGet())
             .array();
     return sender
-        .send(tenant, type, new Request(type.getLane().name(), header, payload))
+        .send(tenant, routingKey, type, new Request(type.getLane().name(), header, payload))
         .whenComplete((response, failure) -> failedCount.addAndGet(failure == null ? 0 : 1));
   }
 
   /** Waits for the warm-up, then measures while it sends small requests. */
-  Result measureGoodput(long startTime) throws InterruptedException {
+  Result measureGoodput(long startTime, @Nullable LiveLoad live) throws InterruptedException {
     TimeUnit.MILLISECONDS.sleep(
         startTime + options.warmUpSeconds * 1000L - System.currentTimeMillis());
     long startBytes = sender.getTotals().acknowledgedBytes();
@@ -125,7 +139,7 @@ final class BacklogLoad {
     long end = startTime + (options.warmUpSeconds + options.seconds) * 1000L;
     for (long now = System.currentTimeMillis(); now < end; now = System.currentTimeMillis()) {
       long sendTime = now;
-      sendRequest("probe" + now, TrafficClass.CONTROL, Cell.EMPTY)
+      sendRequest("probe" + now, "probe" + now, TrafficClass.CONTROL, Cell.EMPTY)
           .thenRun(
               () ->
                   maxControlMillis.accumulateAndGet(
@@ -137,7 +151,8 @@ final class BacklogLoad {
         failedCount.get(),
         maxControlMillis.get(),
         (getCpuMillis() - startCpuMillis) / 1000.0 / options.seconds,
-        sender.getTotals().connectionCount());
+        sender.getTotals().connectionCount(),
+        live == null ? List.of() : live.listPassMillis());
   }
 
   private static long getCpuMillis() {

@@ -1,9 +1,11 @@
 package dev.tallow.bench.link;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.math.Quantiles;
 import dev.tallow.devcluster.CommonOptions;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -59,6 +61,12 @@ public final class LinkCommand implements Callable<Integer> {
       description = "The algorithm of the agents' hosts (default cubic).")
   String congestionControl = "cubic";
 
+  @Option(
+      names = "--sender-queues",
+      description =
+          "Give each sending host its own queue at the link, and the busy ones equal shares.")
+  boolean hasSenderQueues;
+
   @Option(names = "--no-controls", description = "Skip the three measurements of plain TCP.")
   boolean controlsSkipped;
 
@@ -86,7 +94,8 @@ public final class LinkCommand implements Callable<Integer> {
     LoadOptions.requireRange("--loss-percent", lossPercent, 0, 50);
     LoadOptions.requireRange("--agents", agentCount, 1, 32);
     LoadOptions.requireRange("--servers", serverCount, 1, 32);
-    try (LocalSites sites = new LocalSites()) {
+    try (LocalSites sites =
+        new LocalSites(agentCount + (competitor == null ? 0 : 1), hasSenderQueues)) {
       sites.setConditions(load.linkMbps, rttMs, lossPercent);
       sites.lockCongestionControl(congestionControl);
       sites.startServers(serverCount);
@@ -106,11 +115,19 @@ public final class LinkCommand implements Callable<Integer> {
     List<Process> agents = new ArrayList<>();
     for (int index = 0; index < agentCount; index++) {
       agents.add(
-          sites.startSender(load, start, "--agents=" + agentCount, "--agent-index=" + index));
+          sites.startSender(
+              index,
+              load,
+              start,
+              "--class=" + load.trafficClass,
+              "--live-mbps=" + load.liveMbps,
+              "--agents=" + agentCount,
+              "--agent-index=" + index));
     }
     Competitor other = competitor;
     if (other != null) {
-      JsonNode result = LocalSites.readResult(sites.startSender(load, start, other.option));
+      JsonNode result =
+          LocalSites.readResult(sites.startSender(agentCount, load, start, other.option));
       addResult(
           "competitor_mbps", "Competing traffic, Mbps", result.path(other.resultField).asDouble());
     }
@@ -133,7 +150,29 @@ public final class LinkCommand implements Callable<Integer> {
         "Data connections at the end",
         (long) sumField(results, "connection_count"));
     addResult("agent_cpu_cores", "CPU of all agents, cores", sumField(results, "cpu_cores"));
+    if (load.liveMbps > 0) {
+      addPassResults(results);
+    }
     return failedCount;
+  }
+
+  /** A pass has crossed when the slowest agent has its last receipt. */
+  private void addPassResults(List<JsonNode> results) {
+    double[] passMillis = new double[results.get(0).path("pass_millis").size()];
+    for (JsonNode result : results) {
+      Arrays.setAll(
+          passMillis,
+          index -> Math.max(passMillis[index], result.path("pass_millis").path(index).asLong()));
+    }
+    Quantiles.percentiles()
+        .indexes(50, 90, 100)
+        .compute(passMillis)
+        .forEach(
+            (percent, millis) ->
+                addResult(
+                    "pass_p%d_millis".formatted(percent),
+                    "Pass to last receipt, p%d, ms".formatted(percent),
+                    Math.round(millis)));
   }
 
   private static double sumField(List<JsonNode> results, String field) {
@@ -167,7 +206,7 @@ public final class LinkCommand implements Callable<Integer> {
 
   private double measurePlainTcp(LocalSites sites, int flowCount)
       throws IOException, InterruptedException {
-    return LocalSites.readResult(sites.startSender(load, "--plain-flows=" + flowCount))
+    return LocalSites.readResult(sites.startSender(0, load, "--plain-flows=" + flowCount))
         .path("plain_tcp_mbps")
         .asDouble();
   }

@@ -3,9 +3,11 @@ package dev.tallow.bench.link;
 import com.google.common.collect.Lists;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.TrafficClass;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
 /** The traffic and the duration of a link measurement. */
@@ -18,6 +20,25 @@ final class LoadOptions {
       paramLabel = "N",
       description = "Backlogged tenants, with sizes by Zipf's law (default 400).")
   int tenantCount = 400;
+
+  @Option(
+      names = "--live-mbps",
+      paramLabel = "M",
+      description = "Live log of as many further tenants, in a burst every 750 ms (default 0).")
+  double liveMbps;
+
+  @Option(
+      names = "--class",
+      paramLabel = "CLASS",
+      description =
+          "What fills the link: backlog (default), full, or live_log for only the live log.")
+  TrafficClass trafficClass = TrafficClass.BACKLOG;
+
+  @Option(
+      names = "--backlog-tenants",
+      paramLabel = "N",
+      description = "Only the N largest tenants have a backlog (default all).")
+  int backlogTenantCount = Integer.MAX_VALUE;
 
   @Option(
       names = "--warm-up",
@@ -40,6 +61,8 @@ final class LoadOptions {
   void validate() {
     requireRange("--link-mbps", linkMbps, 0.1, 100_000);
     requireRange("--tenants", tenantCount, 1, 100_000);
+    requireRange("--live-mbps", liveMbps, 0, linkMbps);
+    requireRange("--backlog-tenants", backlogTenantCount, 1, Integer.MAX_VALUE);
     requireRange("--warm-up", warmUpSeconds, 0, 3600);
     requireRange("--seconds", seconds, 1, 3600);
     new Settings(settings);
@@ -58,11 +81,19 @@ final class LoadOptions {
     return Math.round(byteCount / 1250.0 / seconds) / 100.0;
   }
 
+  /** Returns the fraction of all bytes that a tenant has by Zipf's law. */
+  static double computeShare(int tenantIndex, int count) {
+    return 1
+        / IntStream.rangeClosed(1, count).mapToDouble(rank -> 1.0 / rank).sum()
+        / (tenantIndex + 1);
+  }
+
   List<String> toArguments() {
     List<String> arguments =
         Lists.newArrayList(
             "--link-mbps=" + linkMbps,
             "--tenants=" + tenantCount,
+            "--backlog-tenants=" + backlogTenantCount,
             "--warm-up=" + warmUpSeconds,
             "--seconds=" + seconds);
     settings.forEach((key, value) -> arguments.add("--set=" + key + "=" + value));

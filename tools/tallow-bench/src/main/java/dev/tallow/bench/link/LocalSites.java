@@ -20,20 +20,32 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Two network namespaces with a packet link between them, and the processes that run in them. */
+/**
+ * The network namespaces of the remote site and of each host of the source, the packet link between
+ * them, and their processes.
+ */
 final class LocalSites implements Closeable {
   private static final int FIRST_PORT = 7420;
+  private static final Path PORT_RANGE_FILE = Path.of("/proc/sys/net/ipv4/ip_local_port_range");
 
-  private final NetworkNamespace source = new NetworkNamespace();
+  private final List<NetworkNamespace> sources = new ArrayList<>();
   private final NetworkNamespace remote = new NetworkNamespace();
-  private final TunDevice sourceDevice = source.callInside(() -> new TunDevice(Site.SOURCE));
+  private final List<TunDevice> sourceDevices = new ArrayList<>();
   private final TunDevice remoteDevice = remote.callInside(() -> new TunDevice(Site.REMOTE));
-  private final PacketLink link = PacketLink.connectDevices(sourceDevice, remoteDevice);
+  private final PacketLink link;
   private final Path tlsDirectory = Files.createTempDirectory("tallow-link");
   private final List<Process> processes = new ArrayList<>();
   private final List<String> serverAddresses = new ArrayList<>();
 
-  LocalSites() throws IOException, InterruptedException {
+  LocalSites(int sourceCount, boolean hasSenderQueues) throws IOException, InterruptedException {
+    for (int index = 0; index < sourceCount; index++) {
+      String portRange = PacketLink.getPortRange(index, sourceCount);
+      NetworkNamespace source = new NetworkNamespace();
+      source.callInside(() -> Files.writeString(PORT_RANGE_FILE, portRange));
+      sources.add(source);
+      sourceDevices.add(source.callInside(() -> new TunDevice(Site.SOURCE)));
+    }
+    link = PacketLink.connectDevices(sourceDevices, remoteDevice, hasSenderQueues);
     Certificates.generate(tlsDirectory);
   }
 
@@ -43,11 +55,16 @@ final class LocalSites implements Closeable {
 
   /** Throws {@link IOException} if the kernel lacks {@code algorithm}. */
   void lockCongestionControl(String algorithm) throws IOException, InterruptedException {
-    source.callInside(
-        () -> {
-          sourceDevice.lockCongestionControl(algorithm);
-          return algorithm;
-        });
+    for (int index = 0; index < sources.size(); index++) {
+      TunDevice device = sourceDevices.get(index);
+      sources
+          .get(index)
+          .callInside(
+              () -> {
+                device.lockCongestionControl(algorithm);
+                return algorithm;
+              });
+    }
   }
 
   /** Returns when the servers listen. */
@@ -65,13 +82,13 @@ final class LocalSites implements Closeable {
     }
   }
 
-  Process startSender(LoadOptions load, String... options)
+  Process startSender(int sourceIndex, LoadOptions load, String... options)
       throws IOException, InterruptedException {
     List<String> arguments =
         Lists.newArrayList("send", "--json", "--to=" + String.join(",", serverAddresses));
     arguments.addAll(load.toArguments());
     arguments.addAll(List.of(options));
-    return startEnd(source, arguments);
+    return startEnd(sources.get(sourceIndex), arguments);
   }
 
   /** Waits for a process of {@link #startSender}. */

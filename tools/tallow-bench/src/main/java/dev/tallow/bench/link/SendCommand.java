@@ -2,7 +2,9 @@ package dev.tallow.bench.link;
 
 import com.google.common.net.HostAndPort;
 import dev.tallow.common.config.ConfigException;
+import dev.tallow.common.config.FullSettings;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.Lane;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.store.IoFutures;
@@ -60,12 +62,6 @@ final class SendCommand implements Callable<Integer> {
       paramLabel = "EPOCH_MILLIS",
       description = "When the warm-up starts.")
   @Nullable Long startTime;
-
-  @Option(
-      names = "--class",
-      paramLabel = "CLASS",
-      description = "The traffic class, such as full (default backlog).")
-  TrafficClass trafficClass = TrafficClass.BACKLOG;
 
   @Option(
       names = "--plain-flows",
@@ -126,10 +122,19 @@ final class SendCommand implements Callable<Integer> {
                 + servers
                 + " answered; start 'tallow bench link serve' there, with the same certificates");
       }
-      BacklogLoad backlog = new BacklogLoad(sender, priorities, settings, load, trafficClass);
-      IoFutures.run(
-          () -> backlog.sendBacklogs(agentIndex, agentCount), tasks.newExecutor("backlog", 1));
-      return backlog.measureGoodput(start);
+      BacklogLoad backlog = new BacklogLoad(sender, priorities, settings, load, load.trafficClass);
+      Executor executor = tasks.newExecutor("load", 2);
+      if (load.trafficClass.getLane() == Lane.FULL) {
+        IoFutures.run(() -> backlog.sendFull(settings.get(FullSettings.SEND_BUFFER)), executor);
+      } else if (load.trafficClass != TrafficClass.LIVE_LOG) {
+        IoFutures.run(() -> backlog.sendBacklogs(agentIndex, agentCount), executor);
+      }
+      if (load.liveMbps == 0) {
+        return backlog.measureGoodput(start, null);
+      }
+      LiveLoad live = new LiveLoad(backlog, priorities, load, start, agentIndex, agentCount);
+      IoFutures.run(live::sendPasses, executor);
+      return backlog.measureGoodput(start, live);
     }
   }
 

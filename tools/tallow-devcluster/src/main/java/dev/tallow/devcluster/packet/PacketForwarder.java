@@ -2,6 +2,7 @@ package dev.tallow.devcluster.packet;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
@@ -9,6 +10,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 
 /**
  * One direction of a link under the kernel's TCP: independent packet loss, then a tail-drop queue
@@ -27,16 +29,22 @@ public final class PacketForwarder {
   private final AtomicLong deliveredBytes = new AtomicLong();
   private volatile Parameters parameters = new Parameters(1, 0, 1);
 
-  private record Packet(byte[] content, long arrivalNanos) {}
+  private record Packet(byte[] content, int senderIndex, long sendNanos) {}
 
   private record Parameters(double bytesPerNano, long delayNanos, double lossFraction) {}
 
-  /** Starts forwarding, until the process ends. All packets are lost until {@link #configure}. */
-  public PacketForwarder(TunDevice input, TunDevice output) {
+  /**
+   * Starts forwarding, until the process ends. All packets are lost until {@link #configure}.
+   *
+   * @param queueCount 1, or the number of {@code inputs} to give each its own queue
+   */
+  PacketForwarder(List<TunDevice> inputs, int queueCount, Consumer<byte[]> output) {
     ThreadFactory threads =
         new ThreadFactoryBuilder().setNameFormat("packets-%d").setDaemon(true).build();
-    threads.newThread(() -> readPackets(input)).start();
-    threads.newThread(() -> writePackets(output)).start();
+    for (TunDevice input : inputs) {
+      threads.newThread(() -> readPackets(input, inputs.indexOf(input))).start();
+    }
+    threads.newThread(() -> writePackets(new PacketQueue(queueCount), output)).start();
   }
 
   public void configure(double mbps, long rttMs, double lossPercent) {
@@ -49,30 +57,39 @@ public final class PacketForwarder {
     return deliveredBytes.get();
   }
 
-  private void readPackets(TunDevice input) {
+  private void readPackets(TunDevice input, int senderIndex) {
     Libc.nice(NICE_INCREMENT);
-    long idleAtNanos = System.nanoTime();
     while (true) {
       byte[] packet = input.readPacket();
-      Parameters current = parameters;
-      long now = System.nanoTime();
-      if (ThreadLocalRandom.current().nextDouble() >= current.lossFraction()
-          && idleAtNanos - now < QUEUE_NANOS) {
-        idleAtNanos = Math.max(idleAtNanos, now) + (long) (packet.length / current.bytesPerNano());
-        inFlight.add(new Packet(packet, idleAtNanos + current.delayNanos()));
+      if (ThreadLocalRandom.current().nextDouble() >= parameters.lossFraction()) {
+        inFlight.add(new Packet(packet, senderIndex, System.nanoTime()));
       }
     }
   }
 
-  private void writePackets(TunDevice output) {
+  /** Simulates {@code queue} one delay in the past, when all of its arrivals are known. */
+  private void writePackets(PacketQueue queue, Consumer<byte[]> output) {
     Libc.nice(NICE_INCREMENT);
+    long idleAtNanos = System.nanoTime();
     while (true) {
-      Packet packet = Uninterruptibles.takeUninterruptibly(inFlight);
-      while (packet.arrivalNanos() - System.nanoTime() > 0) {
-        LockSupport.parkNanos(packet.arrivalNanos() - System.nanoTime());
+      double bufferBytes = parameters.bytesPerNano() * QUEUE_NANOS;
+      for (Packet next; (next = inFlight.peek()) != null && next.sendNanos() - idleAtNanos <= 0; ) {
+        queue.addPacket(next.senderIndex(), inFlight.remove().content(), bufferBytes);
       }
-      output.writePacket(packet.content());
-      deliveredBytes.addAndGet(computePayloadBytes(packet.content()));
+      byte[] packet = queue.pollPacket();
+      if (packet == null) {
+        Packet next = Uninterruptibles.takeUninterruptibly(inFlight);
+        packet = next.content();
+        idleAtNanos = Math.max(idleAtNanos, next.sendNanos());
+      }
+      Parameters current = parameters;
+      idleAtNanos += (long) (packet.length / current.bytesPerNano());
+      long arrivalNanos = idleAtNanos + current.delayNanos();
+      while (arrivalNanos - System.nanoTime() > 0) {
+        LockSupport.parkNanos(arrivalNanos - System.nanoTime());
+      }
+      output.accept(packet);
+      deliveredBytes.addAndGet(computePayloadBytes(packet));
     }
   }
 
