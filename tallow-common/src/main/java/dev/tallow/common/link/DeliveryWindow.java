@@ -82,7 +82,7 @@ final class DeliveryWindow {
     }
     long sample = sampleBytes * 1000 / elapsedMillis;
     if (sampleBytes > 0) {
-      queueing = sampleRoundTripMillis > baseRoundTripMillis + QUEUE_THRESHOLD_MILLIS;
+      queueing = isDelayed(sampleRoundTripMillis);
       boolean delayed =
           sampleRoundTripMillis > baseRoundTripMillis + SenderReport.STANDING_QUEUE_MILLIS;
       delayedSampleCount = delayed ? delayedSampleCount + 1 : 0;
@@ -135,8 +135,17 @@ final class DeliveryWindow {
     return Math.max(MIN_WINDOW_BYTES, queueing ? rate * 5 / 4 : rate * 3);
   }
 
+  /** Whether {@code roundTripMillis} includes a queue. */
+  boolean isDelayed(long roundTripMillis) {
+    return roundTripMillis > baseRoundTripMillis + QUEUE_THRESHOLD_MILLIS;
+  }
+
   boolean isQueueing() {
     return queueing;
+  }
+
+  long getBaseRoundTripMillis() {
+    return baseRoundTripMillis;
   }
 
   long getRate() {

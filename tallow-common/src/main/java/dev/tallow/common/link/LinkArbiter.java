@@ -1,5 +1,8 @@
 package dev.tallow.common.link;
 
+import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +24,17 @@ public final class LinkArbiter {
    * budget omits the headers of TCP and IP, so at the link's nominal rate a full would keep a queue
    * ahead of every frame.
    */
-  private static final double FULL_COST_BESIDE_LOG = 1.08;
+  private static final double FULL_COST_BESIDE_LOG = 1.07;
+
+  private static final long IN_FLIGHT_SLACK_MILLIS = 15;
+  private static final long IN_FLIGHT_SLACK_BYTES = 512 << 10;
+  private static final double MAX_FULL_SLOWDOWN = 3;
+
+  /** The same for live log, which then leaves at exactly the rate of 1,500-byte packets. */
+  private static final double LIVE_LOG_COST = 1.04;
+
+  /** An agent whose round trips are delayed for this long has a queue in the network. */
+  private static final long MIN_QUEUE_MILLIS = 180;
 
   private static final long LOG_ACTIVITY_MILLIS = 2000;
   private static final long QUEUE_RETENTION_MILLIS = 120_000;
@@ -33,6 +46,24 @@ public final class LinkArbiter {
   private static final long MIN_GRANT_BYTES = 8 << 10;
   private static final int GRANTS_PER_SECOND = 200;
 
+  /** On a fast link, a grant is divided among agents, as long as each part fills a slice. */
+  private static final int MAX_GRANT_DIVISOR = 8;
+
+  private static final long SLICE_BYTES = 64 << 10;
+
+  /** The burst with which live log starts, and that of a full which would delay log. */
+  private static final long PACED_BURST_MILLIS = 20;
+
+  /** A rank within one part in this many of the best rank ties with it. */
+  private static final int TIE_DIVISOR = 4;
+
+  private static final Duration GRANT_DECAY = Duration.ofMillis(30);
+
+  /** The range of link time within which an agent's demand for live log is its weight. */
+  private static final long MIN_WEIGHT_MILLIS = 10;
+
+  private static final long MAX_WEIGHT_MILLIS = 100;
+
   private final InstantSource clock;
   private final DeliveryWindow window = new DeliveryWindow();
 
@@ -40,6 +71,7 @@ public final class LinkArbiter {
   private final List<Sender> senders = new ArrayList<>();
 
   private double tokens;
+  private boolean wasOutOfTokens;
   private long refillTime;
   private long fullDeficit;
   private long logGrantTime;
@@ -59,8 +91,12 @@ public final class LinkArbiter {
     private final GrantListener listener;
     private final long[] grantedBytes = new long[Lane.values().length];
     private final long[] announcedBytes = new long[Lane.values().length];
+    private final RateMeter recentGrants = new RateMeter(GRANT_DECAY);
     private SenderReport report = SenderReport.INITIAL;
     private long reportTime;
+
+    /** The last report whose round trip included no queue. */
+    private long undelayedTime;
 
     public Sender(GrantListener listener) {
       this.listener = listener;
@@ -68,6 +104,22 @@ public final class LinkArbiter {
 
     private long getUnspentBytes(Lane lane) {
       return Math.max(0, grantedBytes[lane.ordinal()] - report.getLane(lane).consumedBytes());
+    }
+
+    /** Live log is granted in proportion to the demand, so that all agents finish together. */
+    private long computeWeight(Bid bid) {
+      if (!bid.isLive()) {
+        return 1;
+      }
+      long demandBytes =
+          report.getLane(Lane.LOG).demands().stream()
+              .filter(demand -> Priorities.isLiveRank(demand.rank()))
+              .mapToLong(SenderReport.Demand::byteCount)
+              .sum();
+      return Longs.constrainToRange(
+          (demandBytes - getUnspentBytes(Lane.LOG)) * 1000 / Math.max(1, report.bandwidth()),
+          MIN_WEIGHT_MILLIS,
+          MAX_WEIGHT_MILLIS);
     }
 
     private long getOutstandingBytes() {
@@ -96,7 +148,11 @@ public final class LinkArbiter {
     }
   }
 
-  private record Bid(Sender sender, Lane lane, long rank, long byteCount) {}
+  private record Bid(Sender sender, Lane lane, long rank, long byteCount) {
+    boolean isLive() {
+      return lane == Lane.LOG && Priorities.isLiveRank(rank);
+    }
+  }
 
   public LinkArbiter(InstantSource clock) {
     this.clock = clock;
@@ -114,7 +170,15 @@ public final class LinkArbiter {
         report.deliveredBytes(),
         report.roundTripMillis(),
         senders.stream().allMatch(each -> each.getOutstandingBytes() == 0));
-    sender.reportTime = clock.millis();
+    long now = clock.millis();
+    // Where each host has its own queue, the other agents' round trips do not show this one's.
+    if (!window.isDelayed(report.roundTripMillis())
+        || Math.abs(now - sender.reportTime) > MIN_QUEUE_MILLIS) {
+      sender.undelayedTime = now;
+    } else if (now - sender.undelayedTime > MIN_QUEUE_MILLIS) {
+      queueTime = now;
+    }
+    sender.reportTime = now;
     return wasIdle && !isIdle();
   }
 
@@ -178,8 +242,12 @@ public final class LinkArbiter {
 
     long quantum =
         Math.max(MIN_GRANT_BYTES, Math.min(bandwidth, window.getRate()) / GRANTS_PER_SECOND);
-    Bid bid = selectBid();
-    for (; bid != null && tokens > 0 && freeBytes > 0; bid = selectBid()) {
+    quantum = Math.max(Math.min(quantum, SLICE_BYTES), quantum / MAX_GRANT_DIVISOR);
+    Bid bid = selectBid(now);
+    if (bid != null && (bid.isLive() ? !wasOutOfTokens : delaysLog(bid, now))) {
+      tokens = Math.min(tokens, (double) bandwidth * PACED_BURST_MILLIS / 1000);
+    }
+    for (; bid != null && tokens > 0 && freeBytes > 0; bid = selectBid(now)) {
       long byteCount = Math.min(quantum, bid.byteCount());
       grant(bid, byteCount, now);
       freeBytes -= byteCount;
@@ -187,28 +255,52 @@ public final class LinkArbiter {
     if (bid != null && freeBytes <= 0) {
       window.recordWindowFull();
     }
+    wasOutOfTokens = tokens <= 0;
     window.advance(now, bid != null);
     senders.forEach(Sender::announceGrants);
+  }
+
+  private boolean hasQueuedRecently(long now) {
+    return Math.abs(now - queueTime) < QUEUE_RETENTION_MILLIS;
+  }
+
+  private boolean delaysLog(Bid bid, long now) {
+    return bid.lane() == Lane.FULL
+        && Math.abs(now - logGrantTime) < LOG_ACTIVITY_MILLIS
+        && hasQueuedRecently(now);
+  }
+
+  /**
+   * A full slows down as the bytes in flight exceed what the link carries in a round trip. The
+   * excess waits in the network or in sockets, where log cannot overtake it.
+   */
+  private double computeFullCost(Bid bid) {
+    long inFlightBytes = senders.stream().mapToLong(sender -> sender.report.inFlightBytes()).sum();
+    long targetBytes =
+        IN_FLIGHT_SLACK_BYTES
+            + bid.sender().report.bandwidth()
+                * (window.getBaseRoundTripMillis() + IN_FLIGHT_SLACK_MILLIS)
+                / 1000;
+    return FULL_COST_BESIDE_LOG
+        * Doubles.constrainToRange((double) inFlightBytes / targetBytes, 1, MAX_FULL_SLOWDOWN);
   }
 
   private void grant(Bid bid, long byteCount, long now) {
     bid.sender().grantedBytes[bid.lane().ordinal()] += byteCount;
     logGrantTime = bid.lane() == Lane.LOG ? now : logGrantTime;
     queueTime = window.isQueueing() ? now : queueTime;
-    boolean delaysLog =
-        bid.lane() == Lane.FULL
-            && Math.abs(now - logGrantTime) < LOG_ACTIVITY_MILLIS
-            && Math.abs(now - queueTime) < QUEUE_RETENTION_MILLIS;
-    tokens -= byteCount * (delaysLog ? FULL_COST_BESIDE_LOG : 1);
+    double logCost = bid.isLive() && hasQueuedRecently(now) ? LIVE_LOG_COST : 1;
+    tokens -= byteCount * (delaysLog(bid, now) ? computeFullCost(bid) : logCost);
     totalGrantedBytes += byteCount;
+    bid.sender().recentGrants.add(byteCount, now);
     fullDeficit += bid.lane() == Lane.LOG ? byteCount : -byteCount * (FULL_SHARE_DIVISOR - 1);
     senders.remove(bid.sender());
     senders.add(bid.sender());
   }
 
-  private @Nullable Bid selectBid() {
-    Bid log = findBestBid(Lane.LOG);
-    Bid full = findBestBid(Lane.FULL);
+  private @Nullable Bid selectBid(long now) {
+    Bid log = findBestBid(Lane.LOG, now);
+    Bid full = findBestBid(Lane.FULL, now);
     // Fulls on other connections would compete for the link with log that waits for its own.
     if (log == null
         && senders.stream().anyMatch(sender -> sender.report.getLane(Lane.LOG).isBlocked())) {
@@ -226,7 +318,7 @@ public final class LinkArbiter {
     return fullDeficit > 0 ? full : log;
   }
 
-  private @Nullable Bid findBestBid(Lane lane) {
+  private @Nullable Bid findBestBid(Lane lane, long now) {
     Bid best = null;
     for (Sender sender : senders) {
       Bid bid = sender.findBid(lane);
@@ -234,6 +326,28 @@ public final class LinkArbiter {
         best = bid;
       }
     }
-    return best;
+    return best == null ? null : selectTiedBid(best, now);
+  }
+
+  /**
+   * Interleaves the agents whose bids are about as good as {@code best}. One agent at the link's
+   * whole rate would overflow a queue of its own, and the windows of one server's connections.
+   */
+  private Bid selectTiedBid(Bid best, long now) {
+    Bid selected = best;
+    double leastLoad = Double.MAX_VALUE;
+    for (Sender sender : senders) {
+      Bid bid = sender.findBid(best.lane());
+      if (bid != null
+          && (bid.isLive()
+              || bid.rank() - best.rank() <= Priorities.getRankInTier(best.rank()) / TIE_DIVISOR)) {
+        double load = sender.recentGrants.getWeightedBytes(now) / sender.computeWeight(bid);
+        if (load < leastLoad) {
+          leastLoad = load;
+          selected = bid;
+        }
+      }
+    }
+    return selected;
   }
 }

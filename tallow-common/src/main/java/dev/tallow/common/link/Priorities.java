@@ -246,6 +246,11 @@ public final class Priorities {
     };
   }
 
+  /** Whether a rank of log is in the first tier. */
+  static boolean isLiveRank(long rank) {
+    return rank <= MAX_RANK_BYTES;
+  }
+
   /** Returns the part of a rank that orders it within its tier. */
   static long getRankInTier(long rank) {
     return rank & MAX_RANK_BYTES;

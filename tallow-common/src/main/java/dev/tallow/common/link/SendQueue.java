@@ -1,18 +1,21 @@
 package dev.tallow.common.link;
 
+import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * One agent's unsent transfers. Spends credit on them in order of rank, and within a tenant in
- * order of arrival, except that a transfer overtakes those whose destinations are full. Not
- * thread-safe.
+ * order of arrival, except that a transfer overtakes those whose destinations are full, and that
+ * the largest frame gets half. Not thread-safe.
  */
 public final class SendQueue {
   /** Later demands are reported as one, which keeps a report small. */
@@ -28,6 +31,12 @@ public final class SendQueue {
 
   /** Longer than connections need to speed up for a burst of live log. */
   private static final long MAX_LOG_BLOCKED_MILLIS = 1000;
+
+  /** The initial windows of one server's connections carry a smaller frame in a round trip. */
+  private static final long MIN_EARLY_FRAME_BYTES = 256 << 10;
+
+  /** A frame that needs the link for longer waits for its rank, so that it delays no other. */
+  private static final long MAX_EARLY_FRAME_MILLIS = 250;
 
   private final Priorities priorities;
   private final InstantSource clock;
@@ -93,7 +102,7 @@ public final class SendQueue {
 
   /** Sends up to {@code creditBytes}, and returns the rest, which is given up. */
   public long spendCredit(Lane lane, long creditBytes) {
-    long remainingBytes = creditBytes;
+    long remainingBytes = creditBytes - (lane == Lane.LOG ? sendLargestFrame(creditBytes / 2) : 0);
     for (Ranked ranked : listSendable(lane)) {
       if (remainingBytes <= 0) {
         break;
@@ -106,6 +115,38 @@ public final class SendQueue {
       remainingBytes -= byteCount;
     }
     return remainingBytes;
+  }
+
+  /**
+   * Sends up to {@code maxBytes} of the live transfer with the most unsent bytes, and returns their
+   * number. It needs several round trips on one server's connections, which would otherwise start
+   * only after all smaller ones.
+   */
+  private long sendLargestFrame(long maxBytes) {
+    long maxFrameBytes = priorities.getLinkRate() * MAX_EARLY_FRAME_MILLIS / 1000;
+    Set<String> tenants = new HashSet<>();
+    Transfer largest = null;
+    for (Ranked ranked : listWaiting(Lane.LOG)) {
+      if (Priorities.isLiveRank(ranked.rank())
+          && tenants.add(ranked.transfer().getTenant())
+          && ranked.byteCount() >= MIN_EARLY_FRAME_BYTES
+          && ranked.byteCount() <= maxFrameBytes
+          && (largest == null || ranked.byteCount() > largest.getSendableBytes())) {
+        largest = ranked.transfer();
+      }
+    }
+    if (largest == null) {
+      return 0;
+    }
+    long byteCount =
+        Longs.min(
+            maxBytes,
+            largest.getSendableBytes(),
+            largest.getDestination().getAvailableBytes(Lane.LOG));
+    if (byteCount > 0) {
+      sendSlice(largest, Lane.LOG, (int) byteCount);
+    }
+    return byteCount;
   }
 
   private void sendSlice(Transfer transfer, Lane lane, int byteCount) {

@@ -22,6 +22,12 @@ final class Stripe implements FrameChannel.Listener {
   private static final int SLICES_PER_WINDOW = 4;
   private static final long HORIZON_SLACK_MILLIS = 100;
 
+  /** A slice that took this many round trips waited for TCP's window or for a retransmission. */
+  private static final double MIN_LIMITED_ROUND_TRIP_COUNT = 1.6;
+
+  /** Shorter delays are those of the hosts' threads. */
+  private static final long MIN_ROUND_TRIP_MILLIS = 20;
+
   /**
    * Live log comes in a burst after each capture pass, which would otherwise start from the minimum
    * window.
@@ -38,14 +44,21 @@ final class Stripe implements FrameChannel.Listener {
     STALLED
   }
 
+  /** {@code inFlightBytes} is that of the connection at {@code time}, with this slice. */
+  private record SentSlice(OutboundSlice slice, long time, long inFlightBytes) {}
+
   private final StripePool pool;
+  private final RoundTripEstimator roundTrip;
   private final InstantSource clock;
   private final FrameChannel channel;
   private final RateMeter acknowledged;
-  private final Deque<OutboundSlice> unacknowledged = new ArrayDeque<>();
+  private final Deque<SentSlice> unacknowledged = new ArrayDeque<>();
   private State state = State.CONNECTING;
   private long inFlightBytes;
   private long sendTime;
+
+  /** An estimate of TCP's congestion window, which Java's sockets do not expose. */
+  private double bytesPerRoundTrip = MIN_SLICE_BYTES;
 
   /** The idle time before the last send that does not shrink the window. */
   private long ignoredMillis;
@@ -54,11 +67,15 @@ final class Stripe implements FrameChannel.Listener {
   private long progressTime;
 
   Stripe(
-      StripePool pool, FrameChannel.Factory channels, long roundTripMillis, InstantSource clock) {
+      StripePool pool,
+      FrameChannel.Factory channels,
+      RoundTripEstimator roundTrip,
+      InstantSource clock) {
     this.pool = pool;
+    this.roundTrip = roundTrip;
     this.clock = clock;
     this.acknowledged =
-        new RateMeter(Duration.ofMillis(2 * roundTripMillis + HORIZON_SLACK_MILLIS));
+        new RateMeter(Duration.ofMillis(2 * roundTrip.getBaseMillis() + HORIZON_SLACK_MILLIS));
     this.progressTime = clock.millis();
     this.sendTime = progressTime;
     this.channel = channels.openChannel(FrameChannel.Role.DATA, this);
@@ -70,6 +87,11 @@ final class Stripe implements FrameChannel.Listener {
 
   long getSendTime() {
     return sendTime;
+  }
+
+  /** Requires an unacknowledged slice. */
+  long getOldestSendTime() {
+    return unacknowledged.getFirst().time();
   }
 
   boolean isIdle() {
@@ -93,6 +115,11 @@ final class Stripe implements FrameChannel.Listener {
     return now - ignoredMillis - Longs.constrainToRange(idleMillis, 0, MAX_IGNORED_IDLE_MILLIS);
   }
 
+  /** Returns the round trips that one more slice would need. */
+  double estimateRoundTripCount() {
+    return (inFlightBytes + MIN_SLICE_BYTES) / bytesPerRoundTrip;
+  }
+
   /** Returns the size of the next slice, or zero if the window is full. */
   int getSliceBytes(long now) {
     long windowBytes = getWindowBytes(now);
@@ -111,15 +138,15 @@ final class Stripe implements FrameChannel.Listener {
     ignoredMillis = now - getWindowTime(now);
     progressTime = isIdle() ? now : progressTime;
     sendTime = now;
-    unacknowledged.addLast(slice);
     inFlightBytes += slice.getLength();
+    unacknowledged.addLast(new SentSlice(slice, now, inFlightBytes));
     return slice.sendOn(channel);
   }
 
   /** Returns the slices to send on other connections. */
   Collection<OutboundSlice> markStalled() {
     state = State.STALLED;
-    return unacknowledged;
+    return unacknowledged.stream().map(SentSlice::slice).toList();
   }
 
   @Override
@@ -128,17 +155,30 @@ final class Stripe implements FrameChannel.Listener {
       state = State.ACTIVE;
       pool.recordHandshake();
     } else if (frame instanceof Frame.Ack && !unacknowledged.isEmpty()) {
-      OutboundSlice slice = unacknowledged.removeFirst();
+      SentSlice sent = unacknowledged.removeFirst();
+      OutboundSlice slice = sent.slice();
       progressTime = clock.millis();
+      updateEstimate(sent, progressTime);
       inFlightBytes -= slice.getLength();
       acknowledged.add(slice.getLength(), getWindowTime(progressTime));
       state = unacknowledged.isEmpty() ? State.ACTIVE : state;
-      pool.recordAck(this, slice);
+      pool.recordAck(this, slice, sent.time());
     } else {
       // Acknowledgements wait behind a response, which is progress too.
       progressTime = clock.millis();
       pool.getSession().onFrame(frame);
     }
+  }
+
+  /** A slice that took one round trip gives only a lower bound. */
+  private void updateEstimate(SentSlice sent, long now) {
+    double roundTripCount =
+        (double) (now - sent.time()) / Math.max(MIN_ROUND_TRIP_MILLIS, roundTrip.getRecentMillis());
+    double byteCount = (double) Math.max(MIN_SLICE_BYTES, sent.inFlightBytes());
+    bytesPerRoundTrip =
+        roundTripCount < MIN_LIMITED_ROUND_TRIP_COUNT
+            ? Math.max(bytesPerRoundTrip, byteCount)
+            : byteCount / roundTripCount;
   }
 
   @Override

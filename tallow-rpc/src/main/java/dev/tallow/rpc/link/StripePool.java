@@ -6,12 +6,15 @@ import dev.tallow.common.link.RateMeter;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 
 /**
  * Sends one server's credited data over as many connections as {@link StripeLimit} allows. A slice
- * takes the oldest connection whose window is open, so surplus connections fall idle and are
- * closed. Not thread-safe.
+ * takes the connection that is expected to deliver it first, and the oldest of equal ones, so
+ * surplus connections fall idle and are closed. Not thread-safe.
  */
 final class StripePool {
   /** Credit arrives a round trip after its demand, so the pool accepts more than its windows. */
@@ -35,6 +38,8 @@ final class StripePool {
   private static final int MAX_OPENS_PER_PASS = 16;
   private static final long REOPEN_MILLIS = 1000;
   private static final Duration RATE_DECAY = Duration.ofMillis(500);
+  private static final Comparator<Candidate> CANDIDATE_ORDER =
+      Comparator.comparingDouble(Candidate::roundTripCount).thenComparingInt(Candidate::index);
 
   private final FrameChannel.Factory channels;
   private final FrameChannel.Listener session;
@@ -59,6 +64,12 @@ final class StripePool {
   private long maxQueueMillis;
 
   private long failureTime;
+  private long ackTime;
+
+  /** The latest time at which a slice was sent that has been acknowledged. */
+  private long newestDeliveredSendTime;
+
+  private record Candidate(Stripe stripe, int index, double roundTripCount) {}
 
   /** {@code session} receives responses, and the failures that end the session. */
   StripePool(
@@ -118,11 +129,20 @@ final class StripePool {
   }
 
   void fillStripes() {
+    if (pending.isEmpty()) {
+      return;
+    }
+    long now = clock.millis();
+    Queue<Candidate> candidates = new PriorityQueue<>(CANDIDATE_ORDER);
     for (Stripe stripe : listUsable()) {
-      if (pending.isEmpty()) {
-        return;
+      candidates.add(new Candidate(stripe, candidates.size(), stripe.estimateRoundTripCount()));
+    }
+    while (!pending.isEmpty() && !candidates.isEmpty()) {
+      Candidate next = candidates.remove();
+      if (sendSlice(next.stripe(), now)) {
+        candidates.add(
+            new Candidate(next.stripe(), next.index(), next.stripe().estimateRoundTripCount()));
       }
-      fillStripe(stripe);
     }
   }
 
@@ -132,14 +152,25 @@ final class StripePool {
 
   private void fillStripe(Stripe stripe) {
     long now = clock.millis();
-    for (int sliceBytes; !pending.isEmpty() && (sliceBytes = stripe.getSliceBytes(now)) > 0; ) {
-      OutboundSlice slice = pending.takeSlice(sliceBytes);
-      if (slice.isNeeded()) {
-        counters.unscheduledBytes += stripe.sendSlice(slice, now);
-      } else {
-        outstandingBytes -= slice.settle();
-      }
+    boolean isWindowOpen = true;
+    while (isWindowOpen && !pending.isEmpty()) {
+      isWindowOpen = sendSlice(stripe, now);
     }
+  }
+
+  /** Returns false if the window of {@code stripe} is full. */
+  private boolean sendSlice(Stripe stripe, long now) {
+    int sliceBytes = stripe.getSliceBytes(now);
+    if (sliceBytes == 0) {
+      return false;
+    }
+    OutboundSlice slice = pending.takeSlice(sliceBytes);
+    if (slice.isNeeded()) {
+      counters.unscheduledBytes += stripe.sendSlice(slice, now);
+    } else {
+      outstandingBytes -= slice.settle();
+    }
+    return true;
   }
 
   void recordHandshake() {
@@ -147,7 +178,9 @@ final class StripePool {
     fillStripes();
   }
 
-  void recordAck(Stripe stripe, OutboundSlice slice) {
+  void recordAck(Stripe stripe, OutboundSlice slice, long sendTime) {
+    ackTime = clock.millis();
+    newestDeliveredSendTime = Math.max(newestDeliveredSendTime, sendTime);
     int byteCount = slice.settle();
     outstandingBytes -= byteCount;
     counters.deliveredBytes += byteCount;
@@ -196,12 +229,20 @@ final class StripePool {
         recordFailure(stripe, "a data connection was silent for " + waitMillis + " ms");
         return;
       }
-      if (stripe.getState() == Stripe.State.ACTIVE
-          && waitMillis > STALL_MILLIS + STALL_ROUND_TRIP_COUNT * roundTrip.getRecentMillis()) {
+      if (stripe.getState() == Stripe.State.ACTIVE && isStalled(stripe, now)) {
         stripe.markStalled().forEach(pending::addRepeatedSlice);
       }
     }
     fillStripes();
+  }
+
+  /**
+   * While only older slices arrive, a slice is in a slow link's queue, which a repeat lengthens.
+   */
+  private boolean isStalled(Stripe stripe, long now) {
+    long stallMillis = STALL_MILLIS + STALL_ROUND_TRIP_COUNT * roundTrip.getRecentMillis();
+    return stripe.getWaitMillis(now) > stallMillis
+        && (stripe.getOldestSendTime() < newestDeliveredSendTime || now - ackTime > stallMillis);
   }
 
   /**
@@ -254,7 +295,7 @@ final class StripePool {
 
   private void openStripes(int count) {
     for (int index = 0; index < count; index++) {
-      stripes.add(new Stripe(this, channels, roundTrip.getBaseMillis(), clock));
+      stripes.add(new Stripe(this, channels, roundTrip, clock));
     }
   }
 
