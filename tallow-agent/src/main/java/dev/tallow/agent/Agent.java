@@ -79,6 +79,7 @@ public final class Agent {
     BindingMonitor.start(
         daemon, tasks, ClusterBindings.openSpool(settings, site.getConfiguration()));
     membership.connectNotifications(plainStorage.notifications(), tasks);
+    membership.startSlowdownDetection(tasks);
     BalancedOwnership balanced = new BalancedOwnership(membership, plainStorage);
     ConnectedAgents connected =
         new ConnectedAgents(membership, plainStorage, clock, tasks.getStalls());

@@ -119,6 +119,7 @@ public final class EmbeddedAgent implements Closeable {
     Storage plainStorage =
         Storages.open(ObjectStores.openForAgent(spoolUri, site.getConfiguration()));
     membership.connectNotifications(plainStorage.notifications(), tasks);
+    membership.startSlowdownDetection(tasks);
     Storage storage = plainStorage.withNotifyingLogs(membership, clock);
     CappedSpool spool = new CappedSpool(storage, settings, clock);
     AgentContext context =

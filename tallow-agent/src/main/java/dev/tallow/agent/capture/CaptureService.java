@@ -143,6 +143,7 @@ public final class CaptureService implements CaptureClock {
             SEALER_THREADS,
             service.sequencer::listTenantsToSeal,
             service.sequencer::runOnce);
+    sealing.timePasses(tasks.getOperationTimer(), "seal");
     Job waking =
         tasks.repeat(
             "sequencer-waking",
@@ -220,6 +221,7 @@ public final class CaptureService implements CaptureClock {
                   schedule.recordStart();
                   worker.runOnce();
                 });
+    passes.timePasses(context.tasks().getOperationTimer(), "capture pass");
     context
         .storage()
         .notifications()

@@ -51,6 +51,7 @@ public final class ShipperService {
                 shipper.runOnce();
               }
             });
+    shipping.timePasses(tasks.getOperationTimer(), "shipper pass");
     // The frames of a burst share requests.
     shipper.setShipmentListener(() -> shipping.wakeAfter(SHIPPER_WAKE_DELAY));
     spool.connectShipper(link::isUp, shipper::getFrameInterval, shipper::reportChange);

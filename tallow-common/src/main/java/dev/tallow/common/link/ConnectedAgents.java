@@ -108,6 +108,11 @@ public final class ConnectedAgents {
       }
 
       @Override
+      public List<String> getSlowMembers() {
+        return base.getSlowMembers();
+      }
+
+      @Override
       public String getOwner(String key) {
         Takeover current = takeover;
         String owner = base.getOwner(key);

@@ -61,6 +61,11 @@ public final class BalancedOwnership implements Ownership {
     return membership.getMembers();
   }
 
+  @Override
+  public List<String> getSlowMembers() {
+    return membership.getSlowMembers();
+  }
+
   public Placement getPlacement() {
     return placement;
   }

@@ -36,6 +36,11 @@ public final class Job {
     passes.wakeAfter(name, delay);
   }
 
+  /** See {@link KeyedJob#timePasses}. */
+  public void timePasses(OperationTimer operations, String operation) {
+    passes.timePasses(operations, operation);
+  }
+
   private void runPass() throws IOException, InterruptedException {
     try {
       task.run();

@@ -11,6 +11,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -40,6 +41,7 @@ public final class KeyedJob<K> {
   private final ScheduledExecutorService timer;
   private final TaskRunner.KeyedTask<K> task;
   private final Map<K, Schedule> schedules = new HashMap<>();
+  private Supplier<Runnable> passTimer = () -> () -> {};
 
   private enum State {
     IDLE,
@@ -51,6 +53,7 @@ public final class KeyedJob<K> {
   private static final class Schedule {
     State state = State.IDLE;
     int failureCount;
+    Runnable endTiming = () -> {};
     @Nullable ScheduledFuture<?> deadline;
 
     boolean isInactive() {
@@ -69,6 +72,11 @@ public final class KeyedJob<K> {
     this.workers = workers;
     this.timer = timer;
     this.task = task;
+  }
+
+  /** Times each later pass, with its wait for a thread, as a run of {@code operation}. */
+  public synchronized void timePasses(OperationTimer operations, String operation) {
+    passTimer = () -> operations.startRun(operation);
   }
 
   /** Makes a pass for {@code key} begin after this call: at once, unless its last pass failed. */
@@ -120,6 +128,7 @@ public final class KeyedJob<K> {
       try {
         workers.execute(() -> runPass(key, schedule));
         schedule.state = State.QUEUED;
+        schedule.endTiming = passTimer.get();
       } catch (RejectedExecutionException e) {
         LOG.debug("{} does not run, because its TaskRunner is closed", describePass(key), e);
       } catch (OutOfMemoryError e) {
@@ -157,6 +166,7 @@ public final class KeyedJob<K> {
   }
 
   private void endPass(K key, Schedule schedule) {
+    schedule.endTiming.run();
     boolean woken = schedule.state == State.WOKEN;
     schedule.state = State.IDLE;
     if (woken) {

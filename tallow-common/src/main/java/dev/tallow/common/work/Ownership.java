@@ -15,8 +15,15 @@ public interface Ownership {
 
   String getSelf();
 
-  /** Returns the names of the live processes, this one included, in ascending order. */
+  /** Returns the names of the live processes, in ascending order, without the slow ones. */
   List<String> getMembers();
+
+  /**
+   * Returns the processes whose work has moved because they are slow. This one may be among them.
+   */
+  default List<String> getSlowMembers() {
+    return List.of();
+  }
 
   default boolean owns(String key) {
     return getOwner(key).equals(getSelf());

@@ -27,6 +27,7 @@ public final class TaskRunner implements Closeable {
           1, newThreadFactory("timer"), new ThreadPoolExecutor.DiscardPolicy());
 
   private final Stalls stalls = new Stalls(InstantSource.system());
+  private final OperationTimer operationTimer = new OperationTimer(System::nanoTime);
 
   /** Work on one key, such as a tenant. */
   @FunctionalInterface
@@ -46,6 +47,10 @@ public final class TaskRunner implements Closeable {
 
   public Stalls getStalls() {
     return stalls;
+  }
+
+  public OperationTimer getOperationTimer() {
+    return operationTimer;
   }
 
   /** Runs {@code task} now, when it is woken, and at most {@code interval} after each pass. */

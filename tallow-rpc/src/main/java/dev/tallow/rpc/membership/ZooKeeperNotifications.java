@@ -1,5 +1,7 @@
 package dev.tallow.rpc.membership;
 
+import com.google.common.base.Splitter;
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.EvictingQueue;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.work.Job;
@@ -27,8 +29,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Carries notifications in the data of the members' nodes, which the other members watch. The data
- * is UTF-8 lines: the number of topics that the member has ever sent, then the latest of them. A
- * reader that has missed more than those invalidates its caches. Each write is also a heartbeat.
+ * is UTF-8 lines: the number of topics that the member has ever sent, a space and its report; then
+ * the latest topics. A reader that has missed more than those invalidates its caches. Each write is
+ * also a heartbeat.
  */
 final class ZooKeeperNotifications implements Notifications.Transport {
   static final String INITIAL_DATA = "0";
@@ -54,6 +57,7 @@ final class ZooKeeperNotifications implements Notifications.Transport {
 
   private final MemberHeartbeats heartbeats;
   private final Consumer<Set<String>> silenceListener;
+  private final MemberReports reports;
   private final Job sender;
   private Set<String> memberPaths = Set.of();
   private long sentCount;
@@ -68,7 +72,9 @@ final class ZooKeeperNotifications implements Notifications.Transport {
       Notifications notifications,
       MemberHeartbeats heartbeats,
       Consumer<Set<String>> silenceListener,
+      MemberReports reports,
       TaskRunner tasks) {
+    this.reports = reports;
     this.heartbeats = heartbeats;
     this.silenceListener = silenceListener;
     this.client = client;
@@ -93,8 +99,14 @@ final class ZooKeeperNotifications implements Notifications.Transport {
     return connected;
   }
 
+  /** A tenant's new owner was not notified of the previous owner's commits. Takes no lock. */
+  void invalidateCaches() {
+    notifications.invalidateAll();
+  }
+
   private void storeTopics() throws InterruptedException {
     String path = node.get().getActualPath();
+    String report = reports.formatOwnReport();
     String data;
     boolean hasTopics;
     synchronized (this) {
@@ -103,11 +115,13 @@ final class ZooKeeperNotifications implements Notifications.Transport {
       sentTopics.addAll(pendingTopics);
       sentCount += pendingTopics.size();
       pendingTopics.clear();
-      data = sentCount + "\n" + String.join("\n", sentTopics);
+      data = sentCount + " " + report + "\n" + String.join("\n", sentTopics);
     }
     try {
       if (path != null) {
+        Stopwatch roundTrip = Stopwatch.createStarted();
         client.setData().forPath(path, data.getBytes(StandardCharsets.UTF_8));
+        reports.recordRoundTrip(roundTrip.elapsed().toMillis());
       }
     } catch (InterruptedException e) {
       throw e;
@@ -132,7 +146,7 @@ final class ZooKeeperNotifications implements Notifications.Transport {
       updateSilentPaths();
     }
     updateConnected();
-    paths.forEach(this::readTopics);
+    paths.forEach(path -> readTopics(path, () -> {}));
   }
 
   private void updateConnected() {
@@ -145,8 +159,8 @@ final class ZooKeeperNotifications implements Notifications.Transport {
 
   private void processWatch(WatchedEvent event) {
     if (event.getType() == Watcher.Event.EventType.NodeDataChanged) {
-      recordHeartbeat(event.getPath());
-      readTopics(event.getPath());
+      // The report comes first, so that a silent member that resumes as a slow one gets no work.
+      readTopics(event.getPath(), () -> recordHeartbeat(event.getPath()));
     }
   }
 
@@ -170,12 +184,16 @@ final class ZooKeeperNotifications implements Notifications.Transport {
     }
   }
 
-  private void readTopics(String path) {
+  private void readTopics(String path, Runnable afterRead) {
     try {
       client
           .getData()
           .usingWatcher(watcher)
-          .inBackground((source, event) -> receiveTopics(path, event.getData()))
+          .inBackground(
+              (source, event) -> {
+                receiveTopics(path, event.getData());
+                afterRead.run();
+              })
           .forPath(path);
     } catch (Exception e) {
       LOG.debug("cannot read the notifications of {}", path, e);
@@ -186,7 +204,9 @@ final class ZooKeeperNotifications implements Notifications.Transport {
   private synchronized void receiveTopics(String path, byte @Nullable [] data) {
     List<String> lines =
         data == null ? List.of() : new String(data, StandardCharsets.UTF_8).lines().toList();
-    Long count = lines.isEmpty() ? null : Longs.tryParse(lines.get(0));
+    List<String> header = Splitter.on(' ').splitToList(lines.isEmpty() ? "" : lines.get(0));
+    Long count = Longs.tryParse(header.get(0));
+    reports.recordReport(path, header.size() > 1 ? header.get(1) : "");
     Long previousCount =
         count == null ? receivedCounts.remove(path) : receivedCounts.put(path, count);
     if (count != null && !path.equals(node.get().getActualPath())) {

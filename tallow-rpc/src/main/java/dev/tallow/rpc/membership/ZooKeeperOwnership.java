@@ -2,16 +2,21 @@ package dev.tallow.rpc.membership;
 
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.work.MemberReport;
 import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.SpeedMeter;
 import dev.tallow.common.work.TaskRunner;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.CuratorFrameworkFactory;
@@ -53,14 +58,15 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
   private final Object membersLock = new Object();
   private List<String> nodeNames = List.of();
   private Set<String> silentPaths = Set.of();
-  private volatile List<String> members;
+  private final MemberReports reports = new MemberReports(this::getPeerReports, this::applyReports);
+  private volatile MemberView view;
   private volatile @Nullable ZooKeeperNotifications transport;
 
   /** Joins {@code group} under the configured node name. */
   public ZooKeeperOwnership(MemberGroup group, Settings settings) throws InterruptedException {
     this.group = group;
     self = settings.get(SiteSettings.NODE_NAME);
-    members = List.of(self);
+    view = MemberView.of(self, Set.of(), Map.of(), Map.of());
     timeout = settings.get(SiteSettings.SESSION_TIMEOUT);
     int timeoutMillis = Math.max(MIN_SESSION_TIMEOUT_MILLIS, Math.toIntExact(timeout.toMillis()));
     client =
@@ -142,7 +148,31 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
 
   @Override
   public List<String> getMembers() {
-    return members;
+    return view.members();
+  }
+
+  @Override
+  public List<String> getSlowMembers() {
+    return view.listSlowMembers();
+  }
+
+  private Map<String, MemberReport> getPeerReports() {
+    return view.peerReports();
+  }
+
+  /**
+   * From now on, this member's work moves to the others while it is slow. The operations of {@link
+   * TaskRunner#getOperationTimer} show whether that delays anything.
+   */
+  public void startSlowdownDetection(TaskRunner tasks) {
+    SpeedMeter meter = SpeedMeter.start(tasks);
+    startReports(tasks, () -> meter.measureSpeed(tasks.getOperationTimer().pollDurationsMillis()));
+  }
+
+  void startReports(TaskRunner tasks, Supplier<SpeedMeter.Measurement> meter) {
+    reports.setMeter(meter);
+    // A slow member's own stalls may be stored late.
+    tasks.getStalls().addSource(() -> owns(MemberView.STALL_JOB) ? view.listStalls() : List.of());
   }
 
   /** Connects {@code notifications} to those of the other members. */
@@ -154,6 +184,7 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
             notifications,
             new MemberHeartbeats(timeout),
             this::setSilentPaths,
+            reports,
             tasks);
     notifications.setTransport(created);
     transport = created;
@@ -174,14 +205,27 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
     }
   }
 
+  private void applyReports() {
+    synchronized (membersLock) {
+      updateMembers();
+    }
+  }
+
   private void updateMembers() {
-    Set<String> names =
-        group.parseNames(
-            nodeNames.stream()
-                .filter(name -> !silentPaths.contains(group.getPath() + "/" + name))
-                .toList());
-    names.add(self);
-    members = List.copyOf(names);
+    Map<String, String> namesByPath = new HashMap<>();
+    for (String nodeName : nodeNames) {
+      group
+          .parseNames(List.of(nodeName))
+          .forEach(name -> namesByPath.put(group.getPath() + "/" + nodeName, name));
+    }
+    MemberView next =
+        MemberView.of(self, silentPaths, namesByPath, reports.retainReports(namesByPath.keySet()));
+    ZooKeeperNotifications current = transport;
+    if (current != null && !next.listSlowMembers().equals(view.listSlowMembers())) {
+      LOG.info("slow members, whose work the others do: {}", next.slowdowns());
+      current.invalidateCaches();
+    }
+    view = next;
   }
 
   private void followNotifications(List<String> names) {

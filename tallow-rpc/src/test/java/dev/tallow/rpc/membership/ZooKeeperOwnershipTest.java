@@ -8,6 +8,7 @@ import com.google.common.io.Closer;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.SpeedMeter;
 import dev.tallow.common.work.TaskRunner;
 import java.io.File;
 import java.io.IOException;
@@ -177,6 +178,29 @@ class ZooKeeperOwnershipTest {
 
     silent.connectNotifications(new Notifications(), resources.register(new TaskRunner()));
     waitForMembers(active, "a", "b");
+  }
+
+  @Test
+  void slowMemberLosesItsKeysAndTheOthersNameIt() throws Exception {
+    ZooKeeperOwnership healthy = joinGroup(getAgents("/hbase"), "a");
+    ZooKeeperOwnership slow = joinGroup(getAgents("/hbase"), "b");
+    TaskRunner tasks = resources.register(new TaskRunner());
+    healthy.connectNotifications(new Notifications(), tasks);
+    healthy.startReports(tasks, () -> new SpeedMeter.Measurement(1, Map.of()));
+    waitForMembers(healthy, "a", "b");
+    TaskRunner slowTasks = resources.register(new TaskRunner());
+    slow.connectNotifications(new Notifications(), slowTasks);
+    slow.startReports(
+        slowTasks, () -> new SpeedMeter.Measurement(0.1, Map.of(SpeedMeter.PAUSE, 2_900L)));
+
+    await().atMost(TIMEOUT).until(() -> slow.getSlowMembers().equals(List.of("b")));
+    await().atMost(TIMEOUT).until(() -> healthy.getSlowMembers().equals(List.of("b")));
+    assertThat(tasks.getStalls().listStalls())
+        .singleElement()
+        .satisfies(stall -> assertThat(stall.cause()).startsWith("b is slow"));
+
+    healthy.close();
+    waitForMembers(slow, "b");
   }
 
   private static void waitUntilConnected(Notifications member) {

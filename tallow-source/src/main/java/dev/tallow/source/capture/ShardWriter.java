@@ -19,6 +19,9 @@ final class ShardWriter {
   /** Lets another process finish its pass, so that two processes never only fence each other. */
   private static final long FENCE_DELAY_MILLIS = 2 * PassReader.MAX_READ_TIME.toMillis();
 
+  /** A conflict is a repeated one if at most this many passes lie between it and the last. */
+  private static final int MAX_CONFLICT_DISTANCE = 8;
+
   private final Shard shard;
   private final InstantSource clock;
   private Optional<PassId> ownPass = Optional.empty();
@@ -32,7 +35,8 @@ final class ShardWriter {
   /** An older copy of the spool reuses pass numbers, with later sample times. */
   private record PassId(long pass, long sampleTime) {}
 
-  private record Conflict(long pass, long time) {}
+  /** A first conflict delays no fence, because it is usually the former owner's last commit. */
+  private record Conflict(long pass, long time, boolean isRepeated) {}
 
   ShardWriter(Shard shard, InstantSource clock) {
     this.shard = shard;
@@ -75,7 +79,8 @@ final class ShardWriter {
   }
 
   private boolean delaysFence(Conflict conflict, ShardState state) {
-    return conflict.pass() == state.pass()
+    return conflict.isRepeated()
+        && conflict.pass() == state.pass()
         && Math.abs(clock.millis() - conflict.time()) < FENCE_DELAY_MILLIS;
   }
 
@@ -90,9 +95,12 @@ final class ShardWriter {
     LogStage.PASS_COMMIT.recordSince(startNanos);
     if (result.applied()) {
       ownPass = Optional.of(next);
-      lastConflict = Optional.empty();
-    } else {
-      lastConflict = Optional.of(new Conflict(base.pass() + 1, clock.millis()));
+    } else if (result.state().pass() != base.pass()) {
+      boolean isRepeated =
+          lastConflict
+              .filter(last -> Math.abs(next.pass() - last.pass()) <= MAX_CONFLICT_DISTANCE)
+              .isPresent();
+      lastConflict = Optional.of(new Conflict(next.pass(), clock.millis(), isRepeated));
     }
     return result;
   }

@@ -14,12 +14,15 @@ import dev.tallow.source.spool.CapBudget;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The capture shards of a spool, and this process's view of them. Thread-safe. */
 public final class Shards {
@@ -153,12 +156,29 @@ public final class Shards {
     }
   }
 
-  /** Deals the shards out in turn, since hashing so few keys would load the agents unevenly. */
+  /**
+   * Deals the shards out in turn, since hashing so few keys would load the agents unevenly. Those
+   * of slow agents are dealt again, so that no other shard moves.
+   */
   public List<Shard> listOwnedShards(Ownership ownership) {
     List<String> members = ownership.getMembers().stream().sorted().toList();
-    int memberIndex = members.indexOf(ownership.getSelf());
+    List<String> agents =
+        Stream.concat(members.stream(), ownership.getSlowMembers().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    List<String> owners = new ArrayList<>();
+    shards.forEach(shard -> owners.add(agents.get(shard.getIndex() % agents.size())));
+    for (int index = 0; index < owners.size(); index++) {
+      if (!members.contains(owners.get(index))) {
+        owners.set(
+            index,
+            Collections.min(
+                members, Comparator.comparingInt(member -> Collections.frequency(owners, member))));
+      }
+    }
     return shards.stream()
-        .filter(shard -> shard.getIndex() % members.size() == memberIndex)
+        .filter(shard -> owners.get(shard.getIndex()).equals(ownership.getSelf()))
         .toList();
   }
 

@@ -62,7 +62,9 @@ public final class ShardWorker {
     } finally {
       // A spill stores only the slices that a collection leaves.
       boolean isSpillDue = spiller.isDue();
-      if (isSpillDue || (mayCollect && !collector.needsSpace(outcome))) {
+      // A former owner's commit would fail the pass of its successor.
+      if (shards.listOwnedShards(ownership).contains(shard)
+          && (isSpillDue || (mayCollect && !collector.needsSpace(outcome)))) {
         collector.runOnce(ShardCapture.Outcome.WAITING, isSpillDue);
         spiller.spillIfDue();
       }

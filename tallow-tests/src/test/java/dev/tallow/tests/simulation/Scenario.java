@@ -78,7 +78,9 @@ record Scenario(
     /** The version limit of tables changes. */
     SCHEMA_CHANGES,
     /** There is a third agent, and a few writes suffice for all agents to seal a tenant. */
-    SEAL_JOBS
+    SEAL_JOBS,
+    /** Agents report their speed, and any number of them may be slow for a while. */
+    SLOW_AGENTS
   }
 
   /** About a minute of dense faults on a few tenants, then time to recover. */

@@ -56,8 +56,12 @@ final class SimulatedAgent {
       BatchCollector collector =
           new BatchCollector(shards, shard, spool, source, settings, process, Runnable::run);
       BatchSpiller spiller = new BatchSpiller(shards, shard, source, settings);
-      process.repeat(
-          1, new ShardWorker(shards, shard, process, capture, collector, spiller)::runOnce);
+      process.repeatTimed(
+          "capture pass",
+          new ShardWorker(shards, shard, process, capture, collector, spiller)::runOnce);
+    }
+    if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.SLOW_AGENTS)) {
+      process.heartbeats.start();
     }
     process.repeat(5, () -> shards.checkpointOwnedShards(process));
     BufferedSpool buffered = new BufferedSpool(spool, settings, process);
@@ -68,7 +72,8 @@ final class SimulatedAgent {
         new Sequencer(
             storage, shards, buffered, source, settings, process, process, SealExecutors.DIRECT);
     process.repeat(2, sequencer::refreshNamespaces);
-    process.repeat(1, () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
+    process.repeatTimed(
+        "seal", () -> process.runForEach(sequencer.listTenantsToSeal(), sequencer::runOnce));
     if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.SEAL_JOBS)) {
       startExchange(sequencer);
     }

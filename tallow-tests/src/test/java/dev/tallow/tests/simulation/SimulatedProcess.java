@@ -12,8 +12,10 @@ import dev.tallow.source.sequence.PartExchange;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -25,6 +27,8 @@ import org.slf4j.LoggerFactory;
  */
 final class SimulatedProcess implements Ownership, InstantSource {
   private static final Logger LOG = LoggerFactory.getLogger(SimulatedProcess.class);
+
+  final SimulatedHeartbeats heartbeats;
 
   private final Scheduler scheduler;
   private final String name;
@@ -56,6 +60,7 @@ final class SimulatedProcess implements Ownership, InstantSource {
     this.name = name;
     this.peers = peers;
     this.skewMillis = scheduler.drawSkew();
+    this.heartbeats = new SimulatedHeartbeats(scheduler, this, peers);
     peers.add(this);
   }
 
@@ -130,6 +135,23 @@ final class SimulatedProcess implements Ownership, InstantSource {
         });
   }
 
+  /** As {@link #repeat} for each tick. A run of {@code operation} includes the skipped periods. */
+  void repeatTimed(String operation, Task task) {
+    Deque<Runnable> dueRuns = new ArrayDeque<>();
+    scheduler.repeat(
+        1,
+        this::isAlive,
+        () -> {
+          if (dueRuns.isEmpty()) {
+            dueRuns.add(heartbeats.timer.startRun(operation));
+          }
+          if (!busy) {
+            runStep(task);
+            dueRuns.remove().run();
+          }
+        });
+  }
+
   /** Runs {@code task} once the process is free, or {@code onCrash} if it is dead by then. */
   void post(long delayMillis, Task task, Runnable onCrash) {
     scheduler.schedule(
@@ -199,6 +221,9 @@ final class SimulatedProcess implements Ownership, InstantSource {
       pausedAction = null;
       pauseFor(scheduler.scenario.tickMillis() + scheduler.drawMillis(5));
     }
+    if (alive && busy && heartbeats.getCallMillis() > 0) {
+      scheduler.runUntil(scheduler.getTime() + heartbeats.getCallMillis());
+    }
     double rate = scheduler.injectsFaults() ? scheduler.scenario.faultRate() : 0;
     if (alive && busy && rate > 0 && scheduler.drawBoolean(rate * 4)) {
       int kind = scheduler.random.nextInt(40);
@@ -240,6 +265,17 @@ final class SimulatedProcess implements Ownership, InstantSource {
 
   @Override
   public List<String> getMembers() {
+    List<String> members = new ArrayList<>(listLiveNames());
+    members.removeAll(heartbeats.selectSlowMembers(members));
+    return members;
+  }
+
+  @Override
+  public List<String> getSlowMembers() {
+    return heartbeats.selectSlowMembers(listLiveNames());
+  }
+
+  private List<String> listLiveNames() {
     long now = scheduler.getTime();
     List<String> members = new ArrayList<>(List.of(name));
     for (SimulatedProcess peer : peers) {

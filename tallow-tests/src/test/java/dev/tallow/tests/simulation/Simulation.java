@@ -106,6 +106,9 @@ final class Simulation {
     scheduler.repeat(2, () -> true, simulation::startProcesses);
     scheduler.repeat(
         scenario.scaleFaultInterval(5), scheduler::injectsFaults, simulation::injectFault);
+    if (scenario.hasFeature(Scenario.Feature.SLOW_AGENTS)) {
+      scheduler.repeat(8, scheduler::injectsFaults, simulation::slowDownAgent);
+    }
     scheduler.repeat(simulation.getMaintenanceTicks(), () -> true, simulation::checkInvariants);
     new SimulatedOperator(simulation).scheduleCommands();
     if (scenario.faultTicks() > 0) {
@@ -259,6 +262,22 @@ final class Simulation {
       servers.add(
           new SimulatedServer(
               this, new SimulatedProcess(scheduler, "server" + processCount++, serverProcesses)));
+    }
+  }
+
+  List<SimulatedProcess> listAgents() {
+    return List.copyOf(agentProcesses);
+  }
+
+  private void slowDownAgent() {
+    if (!agentProcesses.isEmpty() && scheduler.injectsFaults()) {
+      scheduler
+          .drawElement(agentProcesses)
+          .heartbeats
+          .slowDown(
+              scheduler.drawFaultMillis(20),
+              scheduler.random.nextDouble(0.05, 0.6),
+              scheduler.drawMillis(0.5));
     }
   }
 

@@ -1,0 +1,134 @@
+package dev.tallow.common.work;
+
+import com.google.common.math.Quantiles;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides whether this member's work should move to the others. That needs both an operation that
+ * takes much longer than theirs, and a cause that the work would leave behind: less CPU time or a
+ * slower network than theirs. See journal/speed-slow-agent.md. Not thread-safe.
+ */
+public final class SlowdownDetector {
+  /** The others then do the work faster, although each has up to half as much again. */
+  private static final double SLOW_RELATIVE_SPEED = 0.6;
+
+  private static final double RECOVERED_RELATIVE_SPEED = 0.8;
+
+  /** A move delays recovery points by about as much. */
+  private static final long MIN_LATE_MILLIS = 1_000;
+
+  private static final int MIN_LATE_FACTOR = 2;
+
+  /** Added to round trips before they are compared, because short ones vary by large factors. */
+  private static final long ROUND_TRIP_MARGIN_MILLIS = 50;
+
+  /** After its share of the work has changed, a member catches up and compiles new code. */
+  private static final long SETTLING_MILLIS = 10_000;
+
+  /** A member may be slow only under load, so it returns ever more rarely. */
+  private static final Backoff RETURN_DELAY =
+      new Backoff(Duration.ofSeconds(10), Duration.ofMinutes(10));
+
+  private Set<String> peerNames = Set.of();
+  private long peerChangeMillis;
+  private MemberReport.@Nullable Slowdown slowdown;
+  private int slowdownCount;
+  private long lastSlowMillis;
+  private long returnMillis;
+
+  /**
+   * Returns this member's next report.
+   *
+   * @param peers the last reports of the other members that own work, by name
+   * @param nowMillis a reading of a monotonic clock
+   * @param time the time of day
+   */
+  public MemberReport updateReport(
+      SpeedMeter.Measurement own,
+      long roundTripMillis,
+      Map<String, MemberReport> peers,
+      long nowMillis,
+      long time) {
+    if (!peers.keySet().equals(peerNames)) {
+      peerNames = Set.copyOf(peers.keySet());
+      peerChangeMillis = nowMillis;
+    }
+    if (peers.isEmpty()) {
+      // The slowdown stands, because selectSlowMembers leaves a sole member its work.
+      return new MemberReport(own, roundTripMillis, slowdown);
+    }
+    double cpuRatio =
+        own.speed() / computeMedian(peers.values(), peer -> peer.measurement().speed());
+    double peerRoundTripMillis = computeMedian(peers.values(), MemberReport::roundTripMillis);
+    double networkRatio =
+        (peerRoundTripMillis + ROUND_TRIP_MARGIN_MILLIS)
+            / (roundTripMillis + ROUND_TRIP_MARGIN_MILLIS);
+    double relativeSpeed = Math.min(cpuRatio, networkRatio);
+    if (slowdown != null) {
+      updateRecovery(relativeSpeed, nowMillis);
+    } else if (relativeSpeed < SLOW_RELATIVE_SPEED) {
+      String cause =
+          cpuRatio < SLOW_RELATIVE_SPEED
+              ? "it ran at %d%% of the others' speed".formatted(Math.round(100 * cpuRatio))
+              : "its calls to ZooKeeper took %d ms, the others' %d ms"
+                  .formatted(roundTripMillis, Math.round(peerRoundTripMillis));
+      describeLateOperation(own, peers.values(), nowMillis)
+          .map(late -> new MemberReport.Slowdown(time, relativeSpeed, late + ", and " + cause))
+          .ifPresent(found -> startSlowdown(found, nowMillis));
+    }
+    return new MemberReport(own, roundTripMillis, slowdown);
+  }
+
+  private void startSlowdown(MemberReport.Slowdown found, long nowMillis) {
+    long memoryMillis = SETTLING_MILLIS + 4 * RETURN_DELAY.getDelay(slowdownCount).toMillis();
+    boolean isRepeated = slowdownCount > 0 && nowMillis - returnMillis < memoryMillis;
+    slowdownCount = isRepeated ? slowdownCount + 1 : 1;
+    lastSlowMillis = nowMillis;
+    slowdown = found;
+  }
+
+  private void updateRecovery(double relativeSpeed, long nowMillis) {
+    if (relativeSpeed < RECOVERED_RELATIVE_SPEED) {
+      lastSlowMillis = nowMillis;
+    } else if (nowMillis - lastSlowMillis >= RETURN_DELAY.getDelay(slowdownCount).toMillis()) {
+      returnMillis = nowMillis;
+      slowdown = null;
+    }
+  }
+
+  private Optional<String> describeLateOperation(
+      SpeedMeter.Measurement own, Collection<MemberReport> peers, long nowMillis) {
+    boolean isSettled = nowMillis - peerChangeMillis >= SETTLING_MILLIS;
+    return new TreeMap<>(own.durationsMillis())
+        .entrySet().stream()
+            .filter(entry -> isSettled || entry.getKey().equals(SpeedMeter.PAUSE))
+            .filter(entry -> isLate(entry.getKey(), entry.getValue(), peers))
+            .max(Map.Entry.comparingByValue())
+            .map(entry -> "a %s took %d ms".formatted(entry.getKey(), entry.getValue()));
+  }
+
+  private static boolean isLate(String operation, long millis, Collection<MemberReport> peers) {
+    List<Long> peerMillis =
+        peers.stream()
+            .map(peer -> peer.measurement().durationsMillis())
+            .filter(durations -> durations.containsKey(operation))
+            .map(durations -> durations.getOrDefault(operation, 0L))
+            .toList();
+    return millis >= MIN_LATE_MILLIS
+        && (peerMillis.isEmpty()
+            || millis >= MIN_LATE_FACTOR * Quantiles.median().compute(peerMillis));
+  }
+
+  private static double computeMedian(
+      Collection<MemberReport> peers, ToDoubleFunction<MemberReport> metric) {
+    return Quantiles.median().compute(peers.stream().mapToDouble(metric).toArray());
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tallow.common.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class SlowdownDetectorTest {
+  private static final int HEARTBEAT_MILLIS = 500;
+
+  private final SlowdownDetector detector = new SlowdownDetector();
+  private final Map<String, MemberReport> peers = new HashMap<>();
+  private long nowMillis;
+
+  private static MemberReport createReport(double speed, long passMillis, long roundTripMillis) {
+    return new MemberReport(
+        new SpeedMeter.Measurement(speed, Map.of("pass", passMillis)), roundTripMillis, null);
+  }
+
+  private void setPeers(MemberReport report) {
+    List.of("a", "b", "c").forEach(name -> peers.put(name, report));
+  }
+
+  /** Reports {@code own} for {@code millis}, and returns the last slowdown. */
+  private MemberReport.Slowdown runHeartbeats(MemberReport own, long millis) {
+    MemberReport report = own;
+    for (long endMillis = nowMillis + millis; nowMillis < endMillis; ) {
+      nowMillis += HEARTBEAT_MILLIS;
+      report = detector.updateReport(own.measurement(), own.roundTripMillis(), peers, nowMillis, 0);
+    }
+    return report.slowdown();
+  }
+
+  @BeforeEach
+  void runHealthyGroup() {
+    setPeers(createReport(0.9, 300, 2));
+    assertThat(runHeartbeats(createReport(0.9, 300, 2), 20_000)).isNull();
+  }
+
+  @Test
+  void lateMemberAtAThirdOfTheSpeedIsSlow() {
+    assertThat(runHeartbeats(createReport(0.3, 1_500, 2), HEARTBEAT_MILLIS).cause())
+        .isEqualTo("a pass took 1500 ms, and it ran at 33% of the others' speed");
+  }
+
+  @Test
+  void lateMemberWithASlowNetworkIsSlow() {
+    assertThat(runHeartbeats(createReport(0.9, 1_500, 100), HEARTBEAT_MILLIS).cause())
+        .contains("ZooKeeper took 100 ms, the others' 2 ms");
+  }
+
+  @Test
+  void memberWithMoreWorkKeepsIt() {
+    assertThat(runHeartbeats(createReport(0.8, 60_000, 10), 60_000)).isNull();
+  }
+
+  @Test
+  void slowMemberThatDelaysNothingKeepsItsWork() {
+    assertThat(runHeartbeats(createReport(0.3, 900, 2), 60_000)).isNull();
+  }
+
+  @Test
+  void noMemberIsSlowWhileAllAre() {
+    setPeers(createReport(0.3, 300, 200));
+    assertThat(runHeartbeats(createReport(0.25, 5_000, 250), 60_000)).isNull();
+  }
+
+  @Test
+  void noMemberIsSlowWhileAllWaitForStorage() {
+    setPeers(createReport(0.9, 4_000, 2));
+    assertThat(runHeartbeats(createReport(0.5, 5_000, 2), 60_000)).isNull();
+  }
+
+  @Test
+  void memberThatHasTakenOverWorkGetsTimeToCatchUp() {
+    peers.remove("a");
+    assertThat(runHeartbeats(createReport(0.5, 3_000, 2), 9_000)).isNull();
+    assertThat(runHeartbeats(createReport(0.5, 3_000, 2), 2_000)).isNotNull();
+  }
+
+  @Test
+  void pauseCountsEvenAfterATakeover() {
+    peers.remove("a");
+    var paused = new SpeedMeter.Measurement(0.4, Map.of(SpeedMeter.PAUSE, 2_900L));
+    assertThat(runHeartbeats(new MemberReport(paused, 2, null), HEARTBEAT_MILLIS)).isNotNull();
+  }
+
+  @Test
+  void idleMemberReturnsOnlyOnceItIsFastAgain() {
+    runHeartbeats(createReport(0.3, 1_500, 2), HEARTBEAT_MILLIS);
+    assertThat(runHeartbeats(createReport(0.65, 0, 2), 600_000)).isNotNull();
+    assertThat(runHeartbeats(createReport(0.9, 0, 2), 9_000)).isNotNull();
+    assertThat(runHeartbeats(createReport(0.9, 0, 2), 1_000)).isNull();
+  }
+
+  @Test
+  void memberThatIsSlowOnlyUnderLoadReturnsEverMoreRarely() {
+    List<Long> delaysSeconds = new ArrayList<>();
+    for (int healthyMillis : List.of(5_000, 5_000, 5_000, 3_600_000, 0)) {
+      assertThat(runHeartbeats(createReport(0.3, 1_500, 2), HEARTBEAT_MILLIS)).isNotNull();
+      long startMillis = nowMillis;
+      while (runHeartbeats(createReport(0.9, 0, 2), HEARTBEAT_MILLIS) != null) {
+        assertThat(nowMillis - startMillis).isLessThan(600_000);
+      }
+      delaysSeconds.add((nowMillis - startMillis) / 1000);
+      runHeartbeats(createReport(0.9, 300, 2), healthyMillis);
+    }
+    assertThat(delaysSeconds).containsExactly(10L, 20L, 40L, 80L, 10L);
+  }
+}
