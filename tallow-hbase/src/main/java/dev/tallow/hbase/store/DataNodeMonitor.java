@@ -37,11 +37,11 @@ import org.slf4j.LoggerFactory;
  * Finds silent DataNodes for all HDFS clients of a process. The NameNode offers one for 10 minutes
  * more, and Hadoop's client remembers a failure only within one stream.
  *
- * <p>A slow call has the recently used DataNodes pinged. One that does not answer while another
- * does is <em>suspect</em> until it answers. A wrong suspicion costs a repeated call; {@link
- * FileUnderConstruction} keeps it from costing redundancy. A suspect is <em>unreachable</em> while
- * {@link TransferPortProbe} times out too. A DataNode with a hung disk answers pings, so it is
- * found by the writes that stall. Thread-safe.
+ * <p>A slow call has its replicas pinged; see {@link PingSelection}. One that does not answer while
+ * another does is <em>suspect</em> until it answers. A wrong suspicion costs a repeated call;
+ * {@link FileUnderConstruction} keeps it from costing redundancy. A suspect is <em>unreachable</em>
+ * while {@link TransferPortProbe} times out too. A DataNode with a hung disk answers pings, so it
+ * is found by the writes that stall. Thread-safe.
  */
 public final class DataNodeMonitor {
   public static final DataNodeMonitor PROCESS =
@@ -86,6 +86,7 @@ public final class DataNodeMonitor {
   private final Map<String, Long> completionNanos = new ConcurrentHashMap<>();
 
   private final AtomicLong suspicionCount = new AtomicLong();
+  private final PingSelection pings = new PingSelection();
   private final AtomicBoolean checking = new AtomicBoolean();
 
   /** A DataNode, with a block whose token authenticates a call. */
@@ -100,6 +101,11 @@ public final class DataNodeMonitor {
     /** Whether a new suspect may be what delays this attempt. */
     default boolean mayUseSuspect() {
       return true;
+    }
+
+    /** Lists the DataNodes that this attempt may be waiting for. */
+    default List<DatanodeInfo> listReplicas() {
+      return List.of();
     }
   }
 
@@ -204,7 +210,7 @@ public final class DataNodeMonitor {
             && (suspicionCount.get() == initialCount
                 || !call.mayUseSuspect()
                 || attemptCount == MAX_ATTEMPT_COUNT)) {
-          checkRecentNodes();
+          checkRecentNodes(call.listReplicas().toArray(DatanodeInfo[]::new));
           done = IoFutures.waitForCompletion(attempt, POLL_INTERVAL_MILLIS);
         }
         if (done) {
@@ -216,13 +222,22 @@ public final class DataNodeMonitor {
     }
   }
 
-  /** Starts to ping the recently used DataNodes, unless that is running or has just ended. */
-  public void checkRecentNodes() {
+  /**
+   * Reports the {@code replicas} of a slow call, and starts a round of pings, unless one is running
+   * or has just ended.
+   */
+  public void checkRecentNodes(DatanodeInfo... replicas) {
+    for (DatanodeInfo node : replicas) {
+      pings.reportSlowCall(node.getXferAddr());
+    }
     if (checking.compareAndSet(false, true)) {
       executor.execute(
           () -> {
             try {
-              findSuspects(List.copyOf(recentNodes.asMap().values()));
+              Map<String, Target> candidates = new HashMap<>(recentNodes.asMap());
+              candidates.values().removeIf(each -> isSuspect(each.node()));
+              candidates.keySet().retainAll(pings.selectRound(candidates.keySet()));
+              findSuspects(candidates.values());
               Thread.sleep(SLOW_CALL_MILLIS);
             } catch (InterruptedException | ExecutionException e) {
               LOG.warn("Cannot ping the DataNodes", e);
@@ -233,9 +248,9 @@ public final class DataNodeMonitor {
     }
   }
 
-  private void findSuspects(Collection<Target> candidates)
+  private void findSuspects(Collection<Target> targets)
       throws InterruptedException, ExecutionException {
-    List<Target> targets = candidates.stream().filter(each -> !isSuspect(each.node())).toList();
+
     CompletionService<Boolean> completions = new ExecutorCompletionService<>(executor);
     Map<Future<Boolean>, Target> pendingPings = new HashMap<>();
     Stopwatch stopwatch = Stopwatch.createStarted();
@@ -252,6 +267,7 @@ public final class DataNodeMonitor {
       }
       Target target = Objects.requireNonNull(pendingPings.remove(ping));
       if (ping.get()) {
+        pings.recordAnswer(target.node().getXferAddr());
         timeoutMillis =
             Math.max(timeoutMillis, PING_LATENCY_FACTOR * stopwatch.elapsed(TimeUnit.MILLISECONDS));
       } else {
@@ -262,7 +278,9 @@ public final class DataNodeMonitor {
     silent.addAll(pendingPings.values());
     // If none answers, the fault is in this process or its network.
     if (silent.size() < targets.size()) {
-      silent.forEach(target -> addSuspect(target, "does not answer", Duration.ZERO));
+      silent.stream()
+          .filter(target -> !isSuspect(target.node()))
+          .forEach(target -> addSuspect(target, "does not answer", Duration.ZERO));
     }
   }
 

@@ -91,6 +91,11 @@ final class HdfsFileWriter {
                   public boolean mayUseSuspect() {
                     return avoidance.hasAvoidableSuspect(attempt.fileId);
                   }
+
+                  @Override
+                  public List<DatanodeInfo> listReplicas() {
+                    return avoidance.listReplicas(Objects.requireNonNull(attempt.path));
+                  }
                 };
               });
       if (request.target() != null && !written.equals(request.target())) {

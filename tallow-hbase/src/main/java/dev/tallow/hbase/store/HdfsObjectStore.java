@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -30,6 +31,7 @@ import org.apache.hadoop.fs.Options;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
 import org.apache.hadoop.hdfs.client.HdfsDataInputStream;
+import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
 import org.apache.hadoop.io.IOUtils;
 
 /** Objects as HDFS files. A create takes four NameNode calls, and a read or a listing one. */
@@ -41,6 +43,7 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
 
   private final DistributedFileSystem fileSystem;
   private final HdfsFileWriter writer;
+  private final SuspectAvoidance avoidance;
   private final Path root;
   private final DataNodeMonitor monitor = DataNodeMonitor.PROCESS;
   private final AtomicLong suspicionCount = new AtomicLong();
@@ -58,13 +61,11 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
   HdfsObjectStore(URI uri, Configuration siteConfiguration) throws IOException {
     Configuration configuration = HdfsClients.deriveStoreConfiguration(siteConfiguration);
     fileSystem = (DistributedFileSystem) FileSystem.newInstance(uri, configuration);
+    avoidance = SuspectAvoidance.install(fileSystem.getClient(), configuration);
     root = fileSystem.makeQualified(new Path(uri));
     writer =
         new HdfsFileWriter(
-            fileSystem,
-            SuspectAvoidance.install(fileSystem.getClient(), configuration),
-            () -> resolve(newStagingName()),
-            STAGING_EXECUTOR);
+            fileSystem, avoidance, () -> resolve(newStagingName()), STAGING_EXECUTOR);
   }
 
   @Override
@@ -146,7 +147,22 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
 
   @Override
   public byte[] read(String name) throws IOException {
-    return monitor.callWithFailover(isRepetition -> () -> readCurrentFile(name));
+    return monitor.callWithFailover(
+        isRepetition -> createReadAttempt(name, () -> readCurrentFile(name)));
+  }
+
+  private DataNodeMonitor.Attempt<byte[]> createReadAttempt(String name, Callable<byte[]> read) {
+    return new DataNodeMonitor.Attempt<>() {
+      @Override
+      public byte[] call() throws Exception {
+        return read.call();
+      }
+
+      @Override
+      public List<DatanodeInfo> listReplicas() {
+        return avoidance.listReplicas(resolve(name));
+      }
+    };
   }
 
   private byte[] readCurrentFile(String name) throws IOException {
@@ -180,7 +196,7 @@ final class HdfsObjectStore extends StagedObjectStore implements OverlappingStor
           if (suspicionCount.getAndSet(count) != count || isRepetition) {
             openFiles.invalidateAll();
           }
-          return () -> readFileRange(name, offset, maxLength);
+          return createReadAttempt(name, () -> readFileRange(name, offset, maxLength));
         });
   }
 

@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.DFSClient;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
@@ -47,6 +48,10 @@ public final class SuspectAvoidance implements InvocationHandler, Closeable {
    */
   private final Cache<Long, FileUnderConstruction> openFiles =
       CacheBuilder.newBuilder().expireAfterAccess(Duration.ofHours(1)).build();
+
+  /** By path: the DataNodes of the blocks that were last located or allocated. */
+  private final Cache<String, List<DatanodeInfo>> replicasByPath =
+      CacheBuilder.newBuilder().maximumSize(4096).build();
 
   private final ClientProtocol nameNode;
   private final Configuration configuration;
@@ -80,13 +85,32 @@ public final class SuspectAvoidance implements InvocationHandler, Closeable {
         arguments == null ? callNameNode(method, null) : interceptCall(method, arguments);
     if (result instanceof LocatedBlock block) {
       monitor.recordBlock(block, configuration);
+      recordReplicas(arguments, List.of(block));
     } else if (result instanceof LocatedBlocks blocks) {
+      recordReplicas(arguments, blocks.getLocatedBlocks());
       blocks.getLocatedBlocks().forEach(this::orderReplicas);
       if (blocks.getLastLocatedBlock() != null) {
         orderReplicas(blocks.getLastLocatedBlock());
       }
     }
     return result;
+  }
+
+  private void recordReplicas(Object @Nullable [] arguments, List<LocatedBlock> blocks) {
+    if (arguments != null && arguments[0] instanceof String path) {
+      replicasByPath.put(
+          path,
+          blocks.stream()
+              .<DatanodeInfo>flatMap(block -> Stream.of(block.getLocations()))
+              .distinct()
+              .toList());
+    }
+  }
+
+  /** Empty until the NameNode has located or allocated a block of {@code path}. */
+  List<DatanodeInfo> listReplicas(Path path) {
+    return Objects.requireNonNullElse(
+        replicasByPath.getIfPresent(path.toUri().getPath()), List.of());
   }
 
   private @Nullable Object interceptCall(Method method, Object[] arguments) throws IOException {

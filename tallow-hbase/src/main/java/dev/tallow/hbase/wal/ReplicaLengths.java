@@ -87,14 +87,14 @@ final class ReplicaLengths implements StoredSampler.LengthReader {
     List<Callable<Long>> calls = new ArrayList<>();
     nodes.forEach(node -> calls.add(() -> measureReplica(node, block, ageMillis)));
     try {
-      return findLeastAnswer(file, calls);
+      return findLeastAnswer(file, block, calls);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while measuring the replicas of " + file);
     }
   }
 
-  private long findLeastAnswer(WalFileName file, List<Callable<Long>> calls)
+  private long findLeastAnswer(WalFileName file, LocatedBlock block, List<Callable<Long>> calls)
       throws IOException, InterruptedException {
     CompletionService<Long> answers = new ExecutorCompletionService<>(executor);
     calls.forEach(answers::submit);
@@ -106,7 +106,7 @@ final class ReplicaLengths implements StoredSampler.LengthReader {
               lengths.isEmpty() ? DataNodeClient.TIMEOUT_MILLIS : FURTHER_ANSWER_TIMEOUT_MILLIS,
               TimeUnit.MILLISECONDS);
       if (answer == null) {
-        DataNodeMonitor.PROCESS.checkRecentNodes();
+        DataNodeMonitor.PROCESS.checkRecentNodes(block.getLocations());
         break;
       }
       try {

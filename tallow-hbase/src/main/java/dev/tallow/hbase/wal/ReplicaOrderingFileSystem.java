@@ -234,7 +234,7 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
 
     private void recordFailure(DatanodeInfo node) {
       failureTimes.put(node.getXferAddr(), System.currentTimeMillis());
-      DataNodeMonitor.PROCESS.checkRecentNodes();
+      DataNodeMonitor.PROCESS.checkRecentNodes(node);
     }
 
     private void sortReplicas(LocatedBlock block) {

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hdfs.protocol.ClientProtocol;
 import org.apache.hadoop.hdfs.protocol.DatanodeID;
 import org.apache.hadoop.hdfs.protocol.DatanodeInfo;
@@ -124,7 +125,7 @@ class DataNodeMonitorTest {
 
     while (monitor.listSuspects().size() < silentAddresses.size()) {
       monitor.recordBlock(block, configuration);
-      monitor.checkRecentNodes();
+      monitor.checkRecentNodes(block.getLocations());
     }
     silentAddresses.clear();
     while (!monitor.listSuspects().isEmpty()) {
@@ -313,6 +314,38 @@ class DataNodeMonitorTest {
     }
 
     assertThat(overloaded.getSuspicionCount()).isZero();
+  }
+
+  @Test
+  void slowReadInALargeClusterPingsItsReplicasAndTwoOthersInEachRound() throws IOException {
+    Set<DatanodeInfo> pingedNodes = ConcurrentHashMap.newKeySet();
+    DataNodeMonitor large =
+        new DataNodeMonitor(
+            target -> {
+              pingedNodes.add(target.node());
+              return !target.node().equals(SILENT)
+                  || !silentAddresses.contains(SILENT.getXferAddr());
+            },
+            target -> true);
+    silentAddresses.add(SILENT.getXferAddr());
+    SuspectAvoidance reader =
+        new SuspectAvoidance(createNameNode(), new Configuration(false), large);
+    LocatedBlock others =
+        createBlock(IntStream.range(3, 120).mapToObj(DataNodeMonitorTest::createNode).toList());
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              large.recordBlock(others, new Configuration(false));
+              Reflection.newProxy(ClientProtocol.class, reader).getBlockLocations("/file", 0, 1);
+              large.checkRecentNodes(
+                  reader.listReplicas(new Path("hdfs://site:1/file")).toArray(DatanodeInfo[]::new));
+              return large.isSuspect(SILENT);
+            });
+
+    // A starved test may see several rounds.
+    assertThat(pingedNodes).contains(SILENT, HEALTHY).hasSizeLessThan(others.getLocations().length);
   }
 
   private void waitForSuspicion(DatanodeInfo node) {
