@@ -233,6 +233,11 @@ public final class HBaseWalSource implements WalSource, Closeable {
   }
 
   @Override
+  public Map<String, Long> listModeVersions() throws IOException {
+    return cluster.namespaces().listModeTimes();
+  }
+
+  @Override
   public void recordMode(TenantId tenant, SpoolState.Mode mode) throws IOException {
     cluster.namespaces().writeModeCode(tenant.toString(), ModeCodes.getCode(mode));
   }

@@ -2,6 +2,7 @@ package dev.tallow.plugin.source;
 
 import java.io.FileNotFoundException;
 import java.io.IOException;
+import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
@@ -113,6 +114,11 @@ public final class NamespaceDirectories {
   /** Returns zero if no code was written for {@code tenantId}. */
   public long readModeCode(String tenantId) throws IOException {
     return modes.readNumber(tenantId);
+  }
+
+  /** Returns when each code was last written, by tenant id, in one listing. */
+  public Map<String, Long> listModeTimes() throws IOException {
+    return modes.listModificationTimes(Path.CUR_DIR);
   }
 
   public void writeModeCode(String tenantId, long code) throws IOException {

@@ -3,6 +3,8 @@ package dev.tallow.plugin.source;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
@@ -74,24 +76,30 @@ final class RecordDirectory {
 
   /** Lists the names in a subdirectory, which may be absent. */
   NavigableSet<String> listNames(String directory) throws IOException {
+    return new TreeSet<>(listModificationTimes(directory).keySet());
+  }
+
+  /** As {@link #listNames}. A directory is modified when a name in it is created or deleted. */
+  Map<String, Long> listModificationTimes(String directory) throws IOException {
     FileStatus[] children;
     try {
       children = fileSystem.listStatus(resolve(directory));
     } catch (FileNotFoundException e) {
-      return new TreeSet<>();
+      return Map.of();
     }
-    NavigableSet<String> names = new TreeSet<>();
+    Map<String, Long> times = new HashMap<>();
     for (FileStatus child : children) {
       String name = child.getPath().getName();
       // The name of a marker can end with a family's, and so with any character.
       if (child.isDirectory() && name.endsWith(CONTINUATION)) {
         String piece = name.substring(0, name.length() - CONTINUATION.length());
-        listNames(directory + "/" + name).forEach(rest -> names.add(piece + rest));
+        listModificationTimes(directory + "/" + name)
+            .forEach((rest, time) -> times.put(piece + rest, time));
       } else {
-        names.add(name);
+        times.put(name, child.getModificationTime());
       }
     }
-    return names;
+    return times;
   }
 
   /** Returns the total length of the files in a subdirectory, which may be absent. */

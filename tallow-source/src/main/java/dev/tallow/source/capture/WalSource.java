@@ -81,6 +81,11 @@ public interface WalSource {
     return Optional.empty();
   }
 
+  /** Returns a number that changes with each recorded mode, by the text of the tenant's id. */
+  default Map<String, Long> listModeVersions() throws IOException {
+    return Map.of();
+  }
+
   /** Stores the tenant's mode outside the spool. */
   default void recordMode(TenantId tenant, SpoolState.Mode mode) throws IOException {}
 

@@ -6,6 +6,7 @@ import dev.tallow.source.spool.SpoolState;
 import dev.tallow.source.spool.SpoolState.Mode;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ public final class ModeRecord {
   private final WalSource source;
   private @Nullable TenantMode lastChecked;
 
-  private record TenantMode(TenantId tenant, Mode mode) {}
+  private record TenantMode(TenantId tenant, Mode mode, long recordVersion) {}
 
   public ModeRecord(WalSource source) {
     this.source = source;
@@ -42,11 +43,22 @@ public final class ModeRecord {
     }
   }
 
-  /** Gives {@code queue} the recorded mode. Reads the record only if the queue's has changed. */
-  void restoreMode(TenantSpool queue) throws IOException {
+  /**
+   * Gives {@code queue} the recorded mode. Reads the record only if the queue's mode or the
+   * record's version has changed: an older spool can undo a change before this process sees it in
+   * the queue.
+   *
+   * @param recordVersions a recent result of {@link WalSource#listModeVersions}
+   */
+  void restoreMode(TenantSpool queue, Map<String, Long> recordVersions) throws IOException {
     SpoolState state = queue.getState();
     TenantId tenant = state.tenant();
-    if (tenant == null || new TenantMode(tenant, state.mode()).equals(lastChecked)) {
+    if (tenant == null) {
+      return;
+    }
+    var current =
+        new TenantMode(tenant, state.mode(), recordVersions.getOrDefault(tenant.toString(), 0L));
+    if (current.equals(lastChecked)) {
       return;
     }
     lastChecked = null;
@@ -62,7 +74,7 @@ public final class ModeRecord {
         source.recordMode(tenant, state.mode());
       }
     }
-    lastChecked = new TenantMode(tenant, state.mode());
+    lastChecked = current;
   }
 
   /** A standby gets no baseline, and a switchover to it needs the idle range of its queue. */

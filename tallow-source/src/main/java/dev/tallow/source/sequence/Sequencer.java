@@ -79,8 +79,7 @@ public final class Sequencer implements CaptureClock {
   private final Map<String, SealJob> jobs = new ConcurrentHashMap<>();
   private final Map<String, TenantState> states = new ConcurrentHashMap<>();
   private final Map<String, Barrier> requests = new ConcurrentHashMap<>();
-  private volatile Set<String> namespaces = Set.of();
-  private volatile Set<String> recordedTenants = Set.of();
+  private volatile NamespaceListing listing = NamespaceListing.EMPTY;
 
   /** What this process remembers about a tenant. Losing it only delays the next segment. */
   private static final class TenantState {
@@ -140,15 +139,14 @@ public final class Sequencer implements CaptureClock {
 
   /** Finds namespaces that have no captured change. Sealing does not wait for this call. */
   public void refreshNamespaces() throws IOException {
-    namespaces = source.listTenants();
-    recordedTenants = source.listRecordedTenants();
+    listing = NamespaceListing.readListing(source);
   }
 
   /** Refreshes the view of the shards, and lists the tenants to pass to {@link #runOnce}. */
   public List<String> listTenantsToSeal() throws IOException {
     Set<String> tenants = new TreeSet<>(shards.getRecent().listTenants());
-    tenants.addAll(namespaces);
-    tenants.addAll(recordedTenants);
+    tenants.addAll(listing.namespaces());
+    tenants.addAll(listing.recordedTenants());
     tenants.addAll(spool.listTenants());
     requests.keySet().retainAll(tenants);
     tenants.removeIf(tenant -> !requests.containsKey(tenant) && !ownership.owns(tenant));
@@ -221,7 +219,7 @@ public final class Sequencer implements CaptureClock {
             || queue.isFrameDue(limit)
             || queue.getState().sealedTo() < view.getEarlySealTime(tenant, shards.getBudget());
     for (boolean sealed = true; sealed && register(tenant, queue, timeline, limit, memory); ) {
-      memory.modeRecord.restoreMode(queue);
+      memory.modeRecord.restoreMode(queue, listing.modeVersions());
       sealed = sealNext(tenant, queue, timeline, view.getCollectedTo(tenant), limit, due, interval);
     }
     if (queue.getState().tenant() == null || queue.getState().sealedTo() >= limit) {
@@ -281,7 +279,8 @@ public final class Sequencer implements CaptureClock {
     memory.modeRecord.observeState(queue.getState());
     return queue.getState().tenant() != null
         || (SelectionSettings.isIncluded(settings.get(), tenant)
-            && memory.identity.registerTenant(queue, timeline, namespaces.contains(tenant), limit));
+            && memory.identity.registerTenant(
+                queue, timeline, listing.namespaces().contains(tenant), limit));
   }
 
   /** Returns whether it sealed a segment. */

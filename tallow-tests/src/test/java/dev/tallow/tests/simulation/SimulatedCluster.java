@@ -39,6 +39,8 @@ final class SimulatedCluster {
 
   final Map<TenantId, SpoolState.Mode> modes = new HashMap<>();
 
+  final Map<String, Long> modeVersions = new HashMap<>();
+
   /** The journal, whose clock is the reference clock. */
   final SimulatedRegionServer master;
 

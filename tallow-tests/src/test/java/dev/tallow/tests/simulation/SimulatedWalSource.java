@@ -91,7 +91,14 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   @Override
   public void recordMode(TenantId tenant, SpoolState.Mode mode) throws IOException {
     process.injectFault();
-    cluster.modes.put(tenant, mode);
+    if (cluster.modes.put(tenant, mode) != mode) {
+      cluster.modeVersions.merge(tenant.toString(), 1L, Long::sum);
+    }
+  }
+
+  @Override
+  public Map<String, Long> listModeVersions() {
+    return Map.copyOf(cluster.modeVersions);
   }
 
   @Override

@@ -21,7 +21,6 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A tenant's mode or id changes, and a copy from before that replaces the spool. */
 @ExtendWith(SimulationLogging.class)
@@ -69,9 +68,6 @@ class SpoolSwapScenarioTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the sequencer reads the mode's record only after it has seen the queue change",
-      withExceptions = AssertionError.class)
   void pauseThatNoAgentSawOutlastsAnOlderSpool() {
     assertUnseenPauseOutlastsSwap(25_000);
   }
