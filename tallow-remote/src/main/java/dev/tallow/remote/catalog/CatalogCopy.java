@@ -66,9 +66,24 @@ public final class CatalogCopy {
           CompletedStep.advanceState(
               state,
               steps.stream().filter(step -> CompletedStep.parse(step).to() <= logEnd).toList());
+      state = maybeAdvanceWatermark(state);
       state = CatalogMachine.INSTANCE.apply(state, new CatalogChange.SetTails(Tails.NONE));
       return CatalogMachine.INSTANCE.apply(state, new CatalogChange.SetUnverified(null));
     }
+  }
+
+  /**
+   * Moves the watermark over the idle log. A promotion that the copy lacks gets the watermark as
+   * its sync point, because the idle log that a server finds by then may follow that promotion.
+   */
+  private static CatalogState maybeAdvanceWatermark(CatalogState state) {
+    StandbyState standby = state.standby();
+    long time = state.computeAppliedTime();
+    return time == standby.watermark() || standby.hasPendingStep() || standby.progress() != null
+        ? state
+        : CatalogMachine.INSTANCE.apply(
+            state,
+            new CatalogChange.SetStandby(standby.withProgress(time, time, standby.replica())));
   }
 
   /** Commits {@code snapshot}, whose objects the destination must have. */

@@ -118,4 +118,18 @@ public record CatalogState(
         unverified,
         pageStore);
   }
+
+  /** Returns the standby's watermark extended over the idle log that follows it, or zero. */
+  public long computeAppliedTime() {
+    long time = standby.watermark();
+    if (standby.phase() == StandbyState.Phase.FOLLOWING) {
+      for (Segment segment : listSegments(time, Long.MAX_VALUE)) {
+        if (segment.from() > time || !segment.isIdle()) {
+          break;
+        }
+        time = segment.to();
+      }
+    }
+    return time;
+  }
 }

@@ -55,15 +55,6 @@ public record StandbyStatus(long syncPoint, long retainedBytes) {
 
   /** Returns the watermark extended over the idle log that follows it, or zero. */
   public static long computeAppliedTime(CatalogState catalog) {
-    long time = catalog.standby().watermark();
-    if (catalog.standby().phase() == StandbyState.Phase.FOLLOWING) {
-      for (Segment segment : catalog.listSegments(time, Long.MAX_VALUE)) {
-        if (segment.from() > time || !segment.isIdle()) {
-          break;
-        }
-        time = segment.to();
-      }
-    }
-    return time;
+    return catalog.computeAppliedTime();
   }
 }

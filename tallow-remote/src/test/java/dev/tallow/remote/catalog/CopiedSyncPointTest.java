@@ -62,13 +62,26 @@ class CopiedSyncPointTest {
     assertThat(readCopiedSyncPoint()).isEqualTo(syncPoint);
   }
 
+  @Test
+  void copiedWatermarkIncludesTheIdleLogAfterTheLastStep() throws IOException {
+    long stepEnd = syncPoint;
+    syncPoint = fixture.time.addAndGet(10_000);
+    fixture.catalog.appendSegments(List.of(Segment.ofIdle(stepEnd, syncPoint)), 0);
+
+    assertThat(takeSnapshot().standby().watermark()).isEqualTo(syncPoint);
+  }
+
   private long readCopiedSyncPoint() throws IOException {
+    return StandbyStatus.compute(takeSnapshot()).syncPoint();
+  }
+
+  private CatalogState takeSnapshot() throws IOException {
     Repository source = new Repository(fixture.storage, fixture.clock);
     Repository destination = new RepositoryFixture(directory.resolve("copy")).repository;
     CatalogState snapshot =
         new CatalogCopy(source.open(TENANT), destination.open(TENANT))
             .takeSnapshot(new HeapBudget(1L << 32));
     checkState(snapshot.logEnd() == syncPoint, "the copy lacks the frame");
-    return StandbyStatus.compute(snapshot).syncPoint();
+    return snapshot;
   }
 }
