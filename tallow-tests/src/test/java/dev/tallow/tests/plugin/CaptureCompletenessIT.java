@@ -6,9 +6,11 @@ import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import dev.tallow.common.model.TenantId;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.devcluster.client.TallowCli;
+import dev.tallow.plugin.source.NamespaceDirectories;
 import dev.tallow.tests.harness.ClusterFixture;
 import dev.tallow.tests.harness.CommandResult;
 import java.io.IOException;
@@ -306,6 +308,37 @@ class CaptureCompletenessIT {
     assertThat(countRemoteRows(cli.restoreTime(tenant.name, earlierTime)))
         .isEqualTo(earlierRowCount);
     cli.runJson("check");
+  }
+
+  /** An older spool leaves this state if it replaces the queue just after an operator's request. */
+  @Test
+  void modeThatOnlyItsRecordHasReachesTheQueue() throws Exception {
+    Tenant tenant = createTenant("recorded");
+    waitUntilCurrent(tenant);
+    NamespaceDirectories directories = new NamespaceDirectories(source.getConfiguration());
+    await().atMost(TIMEOUT).until(() -> directories.findLastIncarnation(tenant.name).isPresent());
+    String id =
+        new TenantId(tenant.name, directories.findLastIncarnation(tenant.name).orElseThrow())
+            .toString();
+    int activeCode = 1;
+    int pausedCode = 2;
+
+    for (int code : List.of(pausedCode, activeCode)) {
+      directories.writeModeCode(id, code);
+
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  cli.runJson("status", tenant.name)
+                          .path("tenants")
+                          .path(0)
+                          .path("state")
+                          .asText()
+                          .equals("paused")
+                      == (code == pausedCode));
+    }
+    waitUntilCurrent(tenant);
   }
 
   @Test

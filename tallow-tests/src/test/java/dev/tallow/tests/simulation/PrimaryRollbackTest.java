@@ -128,10 +128,13 @@ class PrimaryRollbackTest {
   void siteWhoseFenceTheRepositoryHasLostKeepsItsWrites() throws IOException {
     Runnable rollback = simulation.takeRepositorySnapshot();
     remote.table.writeIds().add(WRITE_ID);
+    // With the lost revision, the source would reveal the rollback.
+    source.unreachableUntil = Long.MAX_VALUE;
     simulation.catalog.commit(update -> TermChanges.fenceStandby(update, 1, "it is ahead"));
     runAllSteps();
 
     rollback.run();
+    source.unreachableUntil = 0;
     remote.unreachableUntil = Long.MAX_VALUE;
     createCoordinator().requestSwitchover(Site.REMOTE, Duration.ZERO);
     runAllSteps();
