@@ -2,6 +2,8 @@ package dev.tallow.hbase.wal;
 
 import com.google.common.base.Ticker;
 import dev.tallow.common.work.Failures;
+import dev.tallow.plugin.source.NameNodeClock;
+import dev.tallow.plugin.source.SampleService;
 import dev.tallow.source.capture.ClockOffset;
 import java.io.IOException;
 import java.time.Duration;
@@ -9,6 +11,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.apache.hadoop.conf.Configuration;
 import org.jspecify.annotations.Nullable;
 
 /** Refuses a time that none of the source site's other clocks confirms. Thread-safe. */
@@ -34,6 +37,16 @@ final class ClockVerifier {
   ClockVerifier(List<ReferenceClock> references, Ticker ticker) {
     this.references = references;
     this.ticker = ticker;
+  }
+
+  static ClockVerifier createVerifier(Configuration configuration, SampleClient client)
+      throws IOException {
+    return new ClockVerifier(
+        List.of(
+            new ReferenceClock("the NameNode", new NameNodeClock(configuration)::readTime),
+            new ReferenceClock(
+                "the master", () -> client.sampleMaster(SampleService.Purpose.CLOCK).time())),
+        Ticker.systemTicker());
   }
 
   void verifyTime(long time) throws IOException {

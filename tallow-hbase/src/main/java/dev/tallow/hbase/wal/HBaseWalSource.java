@@ -1,6 +1,5 @@
 package dev.tallow.hbase.wal;
 
-import com.google.common.base.Ticker;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -14,7 +13,6 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.NamespaceSettingsConverter;
 import dev.tallow.hbase.snapshot.UncoveredCells;
 import dev.tallow.plugin.source.LossRecord;
-import dev.tallow.plugin.source.NameNodeClock;
 import dev.tallow.plugin.source.SampleService;
 import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.ServerSample;
@@ -107,14 +105,7 @@ public final class HBaseWalSource implements WalSource, Closeable {
     this.storedSampler =
         new StoredSampler(cluster, registry, new ReplicaLengths(cluster, executor));
     this.client = new SampleClient(site.getConfiguration());
-    this.clockVerifier =
-        new ClockVerifier(
-            List.of(
-                new ClockVerifier.ReferenceClock(
-                    "the NameNode", new NameNodeClock(site.getConfiguration())::readTime),
-                new ClockVerifier.ReferenceClock(
-                    "the master", () -> client.sampleMaster(SampleService.Purpose.CLOCK).time())),
-            Ticker.systemTicker());
+    this.clockVerifier = ClockVerifier.createVerifier(site.getConfiguration(), client);
     this.journal = new JournalReader(cluster, this::readNamespaceSettings);
     this.readers =
         CacheBuilder.newBuilder()
