@@ -7,6 +7,7 @@ import dev.tallow.common.work.Stalls;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -54,7 +55,9 @@ public final class ConnectedAgents {
     long now = clock.millis();
     Set<String> up = new HashSet<>();
     Set<String> down = new HashSet<>();
-    List<String> members = membership.getMembers();
+    List<String> slowMembers = membership.getSlowMembers();
+    List<String> members = new ArrayList<>(membership.getMembers());
+    members.addAll(slowMembers);
     if (members.size() > 1) {
       publisher.publishPresence(connected, now);
       LinkPresence.readPresences(spool, members)
@@ -64,6 +67,10 @@ public final class ConnectedAgents {
                   (presence.connected() ? up : down).add(agent);
                 }
               });
+    }
+    // A slow agent takes tenants only if no other has a link.
+    if (!slowMembers.containsAll(up)) {
+      slowMembers.forEach(up::remove);
     }
     if (up.isEmpty()) {
       down.clear();
@@ -135,9 +142,15 @@ public final class ConnectedAgents {
       @Override
       public List<String> getMembers() {
         List<String> members = membership.getMembers();
+        Takeover current = takeover;
         List<String> connected =
-            members.stream().filter(agent -> !takeover.from().contains(agent)).toList();
-        return connected.isEmpty() ? members : connected;
+            members.stream().filter(agent -> !current.from().contains(agent)).toList();
+        if (!connected.isEmpty()) {
+          return connected;
+        }
+        List<String> slow =
+            membership.getSlowMembers().stream().filter(current.to()::contains).toList();
+        return slow.isEmpty() ? members : slow;
       }
     };
   }

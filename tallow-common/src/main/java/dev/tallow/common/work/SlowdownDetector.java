@@ -1,19 +1,22 @@
 package dev.tallow.common.work;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.math.Quantiles;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether this member's work should move to the others. That needs both an operation that
- * takes much longer than theirs, and a cause that the work would leave behind: less CPU time or a
+ * Decides whether this member's work should move to the others. That needs both operations that
+ * take much longer than theirs, and a cause that the work would leave behind: less CPU time or a
  * slower network than theirs. See journal/speed-slow-agent.md. Not thread-safe.
  */
 public final class SlowdownDetector {
@@ -27,6 +30,11 @@ public final class SlowdownDetector {
 
   private static final int MIN_LATE_FACTOR = 2;
 
+  /** One slow RegionServer or DataNode often delays a single operation of any member. */
+  private static final int MIN_LATE_REPORT_COUNT = 4;
+
+  private static final int RECENT_REPORT_COUNT = 10;
+
   /** Added to round trips before they are compared, because short ones vary by large factors. */
   private static final long ROUND_TRIP_MARGIN_MILLIS = 50;
 
@@ -37,6 +45,7 @@ public final class SlowdownDetector {
   private static final Backoff RETURN_DELAY =
       new Backoff(Duration.ofSeconds(10), Duration.ofMinutes(10));
 
+  private final Queue<Boolean> recentLateness = EvictingQueue.create(RECENT_REPORT_COUNT);
   private Set<String> peerNames = Set.of();
   private long peerChangeMillis;
   private MemberReport.@Nullable Slowdown slowdown;
@@ -72,15 +81,20 @@ public final class SlowdownDetector {
         (peerRoundTripMillis + ROUND_TRIP_MARGIN_MILLIS)
             / (roundTripMillis + ROUND_TRIP_MARGIN_MILLIS);
     double relativeSpeed = Math.min(cpuRatio, networkRatio);
+    Optional<String> lateOperation = describeLateOperation(own, peers.values(), nowMillis);
+    recentLateness.add(lateOperation.isPresent());
+    boolean delaysWork =
+        Collections.frequency(recentLateness, true) >= MIN_LATE_REPORT_COUNT
+            || own.durationsMillis().getOrDefault(SpeedMeter.PAUSE, 0L) >= MIN_LATE_MILLIS;
     if (slowdown != null) {
       updateRecovery(relativeSpeed, nowMillis);
-    } else if (relativeSpeed < SLOW_RELATIVE_SPEED) {
+    } else if (delaysWork && relativeSpeed < SLOW_RELATIVE_SPEED) {
       String cause =
           cpuRatio < SLOW_RELATIVE_SPEED
               ? "it ran at %d%% of the others' speed".formatted(Math.round(100 * cpuRatio))
               : "its calls to ZooKeeper took %d ms, the others' %d ms"
                   .formatted(roundTripMillis, Math.round(peerRoundTripMillis));
-      describeLateOperation(own, peers.values(), nowMillis)
+      lateOperation
           .map(late -> new MemberReport.Slowdown(time, relativeSpeed, late + ", and " + cause))
           .ifPresent(found -> startSlowdown(found, nowMillis));
     }

@@ -55,6 +55,24 @@ class ConnectedAgentsTest {
   }
 
   @Test
+  void slowAgentTakesTheKeysIfNoOtherHasALink(@TempDir Path directory) throws IOException {
+    record WithSlowAgent(String getSelf, List<String> getMembers, List<String> getSlowMembers)
+        implements Ownership {}
+    Storage spool = Storages.open(new FileObjectStore(directory));
+    Ownership base = new WithSlowAgent("a", List.of("b"), List.of("a"));
+    first = new ConnectedAgents(base, spool, clock, new Stalls(clock));
+    second =
+        new ConnectedAgents(
+            new WithSlowAgent("b", List.of("b"), List.of("a")), spool, clock, stalls);
+    updateAgents(12, true, false);
+
+    for (ConnectedAgents agent : List.of(first, second)) {
+      assertThat(agent.reassignKeys(base).getOwner("tenant")).isEqualTo("a");
+      assertThat(agent.filterMembers().getMembers()).containsExactly("a");
+    }
+  }
+
+  @Test
   void outageOfAllAgentsAndItsEndMoveNothing() throws IOException {
     updateAgents(100, false, false);
     updateAgents(3, true, false);

@@ -43,14 +43,22 @@ class SlowdownDetectorTest {
 
   @Test
   void lateMemberAtAThirdOfTheSpeedIsSlow() {
-    assertThat(runHeartbeats(createReport(0.3, 1_500, 2), HEARTBEAT_MILLIS).cause())
+    assertThat(runHeartbeats(createReport(0.3, 1_500, 2), 2_000).cause())
         .isEqualTo("a pass took 1500 ms, and it ran at 33% of the others' speed");
   }
 
   @Test
   void lateMemberWithASlowNetworkIsSlow() {
-    assertThat(runHeartbeats(createReport(0.9, 1_500, 100), HEARTBEAT_MILLIS).cause())
+    assertThat(runHeartbeats(createReport(0.9, 1_500, 100), 2_000).cause())
         .contains("ZooKeeper took 100 ms, the others' 2 ms");
+  }
+
+  @Test
+  void occasionalLatePassMovesNothing() {
+    for (int round = 0; round < 10; round++) {
+      assertThat(runHeartbeats(createReport(0.5, 1_500, 2), 1_000)).isNull();
+      assertThat(runHeartbeats(createReport(0.5, 450, 2), 5_000)).isNull();
+    }
   }
 
   @Test
@@ -79,7 +87,7 @@ class SlowdownDetectorTest {
   void memberThatHasTakenOverWorkGetsTimeToCatchUp() {
     peers.remove("a");
     assertThat(runHeartbeats(createReport(0.5, 3_000, 2), 9_000)).isNull();
-    assertThat(runHeartbeats(createReport(0.5, 3_000, 2), 2_000)).isNotNull();
+    assertThat(runHeartbeats(createReport(0.5, 3_000, 2), 3_000)).isNotNull();
   }
 
   @Test
@@ -91,7 +99,7 @@ class SlowdownDetectorTest {
 
   @Test
   void idleMemberReturnsOnlyOnceItIsFastAgain() {
-    runHeartbeats(createReport(0.3, 1_500, 2), HEARTBEAT_MILLIS);
+    runHeartbeats(createReport(0.3, 1_500, 2), 2_000);
     assertThat(runHeartbeats(createReport(0.65, 0, 2), 600_000)).isNotNull();
     assertThat(runHeartbeats(createReport(0.9, 0, 2), 9_000)).isNotNull();
     assertThat(runHeartbeats(createReport(0.9, 0, 2), 1_000)).isNull();
@@ -101,7 +109,7 @@ class SlowdownDetectorTest {
   void memberThatIsSlowOnlyUnderLoadReturnsEverMoreRarely() {
     List<Long> delaysSeconds = new ArrayList<>();
     for (int healthyMillis : List.of(5_000, 5_000, 5_000, 3_600_000, 0)) {
-      assertThat(runHeartbeats(createReport(0.3, 1_500, 2), HEARTBEAT_MILLIS)).isNotNull();
+      assertThat(runHeartbeats(createReport(0.3, 1_500, 2), 2_000)).isNotNull();
       long startMillis = nowMillis;
       while (runHeartbeats(createReport(0.9, 0, 2), HEARTBEAT_MILLIS) != null) {
         assertThat(nowMillis - startMillis).isLessThan(600_000);

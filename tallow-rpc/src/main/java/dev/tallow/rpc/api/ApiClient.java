@@ -1,5 +1,6 @@
 package dev.tallow.rpc.api;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tallow.common.config.ApiSettings;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Setting;
@@ -147,8 +148,8 @@ public final class ApiClient {
 
   /**
    * Probes the processes at staggered times, starting with the selected one, because a paused one
-   * accepts connections. A process of an older format may be stalled, so it is selected only if no
-   * other answers.
+   * accepts connections. A slow process, or one of an older format, which may be stalled, is
+   * selected only if no other answers.
    */
   private String selectUrl() throws IOException, InterruptedException {
     if (urls.isEmpty()) {
@@ -172,7 +173,7 @@ public final class ApiClient {
       try {
         Probe probe = future.get();
         answeringUrl = probe.url();
-        if (probe.format() >= DocumentFormat.VERSION) {
+        if (probe.format() >= DocumentFormat.VERSION && !probe.isSlow()) {
           break;
         }
       } catch (ExecutionException e) {
@@ -190,11 +191,12 @@ public final class ApiClient {
   }
 
   /** {@code format} is the storage format of the process, or 0 if it reports none. */
-  private record Probe(String url, int format) {}
+  private record Probe(String url, int format, boolean isSlow) {}
 
   private Probe probeProcess(String url) throws IOException {
-    byte[] health = send(url + ApiServer.HEALTH_PATH, null, PROBE_TIMEOUT);
-    return new Probe(url, ApiJson.MAPPER.readTree(health).path("format").asInt());
+    JsonNode health =
+        ApiJson.MAPPER.readTree(send(url + ApiServer.HEALTH_PATH, null, PROBE_TIMEOUT));
+    return new Probe(url, health.path("format").asInt(), health.path("slow").asBoolean());
   }
 
   private byte[] send(String url, byte @Nullable [] body, Duration timeout) throws IOException {

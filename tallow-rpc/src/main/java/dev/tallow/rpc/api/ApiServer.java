@@ -33,6 +33,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,7 @@ public final class ApiServer implements Closeable {
   private final Map<Route, Executor> routeExecutors = new HashMap<>();
 
   private volatile @Nullable String healthFailure;
+  private volatile BooleanSupplier slowCheck = () -> false;
 
   /** Starts serving on {@code api.listen}. */
   public ApiServer(
@@ -107,12 +109,19 @@ public final class ApiServer implements Closeable {
     healthFailure = cause;
   }
 
+  /** While {@code isSlow} holds, the health check tells clients to prefer other processes. */
+  void setSlowCheck(BooleanSupplier isSlow) {
+    slowCheck = isSlow;
+  }
+
   private Object checkHealth() {
     String cause = healthFailure;
     if (cause != null) {
       throw new ApiException(ApiException.UNAVAILABLE, cause);
     }
-    return Map.of("ok", true, "format", DocumentFormat.VERSION);
+    return slowCheck.getAsBoolean()
+        ? Map.of("ok", true, "format", DocumentFormat.VERSION, "slow", true)
+        : Map.of("ok", true, "format", DocumentFormat.VERSION);
   }
 
   public int getPort() {

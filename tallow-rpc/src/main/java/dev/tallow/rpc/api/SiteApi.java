@@ -55,6 +55,8 @@ public record SiteApi(
         Route.ofGet(
             ProcessMetrics.PATH,
             request -> new Content(Metrics.CONTENT_TYPE, ProcessMetrics.formatMetrics())));
-    return new ApiServer(settings.get(), routes, access, tasks);
+    ApiServer server = new ApiServer(settings.get(), routes, access, tasks);
+    server.setSlowCheck(() -> ownership.getSlowMembers().contains(ownership.getSelf()));
+    return server;
   }
 }

@@ -219,6 +219,20 @@ class ApiServerTest {
   }
 
   @Test
+  void slowProcessIsSelectedOnlyIfNoOtherAnswers() throws Exception {
+    Route echo = Route.ofGet("/v1/echo/{name}", request -> new Change("slow", Instant.EPOCH));
+    try (ApiServer slow = newServer(List.of(echo))) {
+      slow.setSlowCheck(() -> true);
+      String slowUrl = "http://127.0.0.1:" + slow.getPort();
+
+      assertThat(newClient(slowUrl + "," + url).get("/v1/echo/fast", Change.class).tenantName())
+          .isEqualTo("fast");
+      assertThat(newClient(slowUrl).get("/v1/echo/fast", Change.class).tenantName())
+          .isEqualTo("slow");
+    }
+  }
+
+  @Test
   void refusalKeepsItsMessage() {
     assertThatThrownBy(() -> newClient(url).get("/v1/refuse", Change.class))
         .hasMessage("not now")
