@@ -15,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * from              method              to
  * ACTIVE(n, A)      startDrain          DRAINING(n, A), if B is a standby
- * DRAINING(n, A)    completeDrain       ACTIVATING(n+1, B), tentative; A becomes the standby
+ * DRAINING(n, A)    completeDrain       ACTIVATING(m > n, B), tentative; A becomes the standby
  * DRAINING(n, A)    cancelDrain         ACTIVATING(n+1, A); B stays the standby
  * tentative         confirmActivation   the same, in a new revision; it is no longer tentative
- * tentative         cancelActivation    ACTIVATING(n+2, A), without term n+1
+ * tentative         cancelActivation    ACTIVATING(m+1, A), without term m
  * any               forceTerm           ACTIVATING(above n, A or B); the other site is fenced
  * ACTIVATING(n, A)  completeActivation  ACTIVE(n, A)
  * ACTIVE(n, A)      rejoinSecondary     the same; a fenced B becomes the standby
@@ -188,9 +188,16 @@ public record PrimaryRecord(
 
   /** The caller has proven that the standby holds every write up to {@code boundaryTime}. */
   public PrimaryRecord completeDrain(long termId, long boundaryTime) {
+    return completeDrain(0, termId, boundaryTime);
+  }
+
+  /** The new term skips the numbers below {@code minNumber}. */
+  public PrimaryRecord completeDrain(long minNumber, long termId, long boundaryTime) {
     requirePhase(Phase.DRAINING, "complete a switchover");
-    PrimaryRecord next =
-        addPlannedTerm(termId, getPrimarySite().getOther(), boundaryTime, Term.Cause.SWITCHOVER);
+    long number = Math.max(minNumber, getTerm().number() + 1);
+    Term term =
+        new Term(number, termId, getPrimarySite().getOther(), boundaryTime, Term.Cause.SWITCHOVER);
+    PrimaryRecord next = addTerm(term, SiteRole.STANDBY);
     return new PrimaryRecord(
         next.terms, 0, next.phase, next.secondaryRole, drainDeadline, null, null);
   }

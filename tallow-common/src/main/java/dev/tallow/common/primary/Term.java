@@ -39,6 +39,11 @@ public record Term(long number, long id, Site primary, long boundaryTime, Cause 
     }
   }
 
+  /** Returns the least term number whose floor exceeds {@code sequenceId}. */
+  public static long computeNumberAbove(long sequenceId) {
+    return (sequenceId >> SEQUENCE_ID_BITS) + 1;
+  }
+
   /**
    * Returns the sequence id above which the primary's regions must open. A purge in the log removes
    * the tombstones up to a sequence id, so it must exceed the ids of all earlier terms, which the

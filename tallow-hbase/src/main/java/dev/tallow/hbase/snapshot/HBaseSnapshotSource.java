@@ -40,10 +40,8 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
-import org.apache.hadoop.hbase.CellUtil;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
-import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.client.SnapshotDescription;
@@ -311,15 +309,7 @@ public final class HBaseSnapshotSource implements SnapshotSource {
       found = StaleTombstoneReader.findTombstones(site, isRemoteSite, table);
       staleTombstones.put(snapshotName, found);
     }
-    if (found.isEmpty()) {
-      return tombstone -> false;
-    }
-    StaleTombstones known = found.get().restrictToRows(keys.start(), keys.end());
-    return tombstone -> {
-      ColumnFamilyDescriptor family = table.getColumnFamily(CellUtil.cloneFamily(tombstone));
-      return family != null
-          && (known.isStale(tombstone, family) || known.isUndecided(tombstone, family));
-    };
+    return StaleTombstoneReader.selectTombstones(found, table, keys);
   }
 
   @Override

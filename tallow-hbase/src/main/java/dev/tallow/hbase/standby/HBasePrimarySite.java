@@ -11,6 +11,7 @@ import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.plugin.NamespaceRole;
 import dev.tallow.plugin.source.RegionRoles;
 import dev.tallow.plugin.source.RoleService;
+import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.primary.PrimarySite;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,12 +29,14 @@ import java.util.function.BiPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.HConstants;
+import org.apache.hadoop.hbase.HRegionLocation;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.RegionInfo;
+import org.apache.hadoop.hbase.client.RegionLocator;
 import org.apache.hadoop.hbase.exceptions.UnknownProtocolException;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -85,6 +88,32 @@ public final class HBasePrimarySite implements Closeable {
           StandbyMarks.read(rpcSite.getConnection(), tenant, 0).getMark(),
           IoFutures.getResult(clockTime),
           IoFutures.getResult(tables));
+    }
+  }
+
+  /** See {@link PrimarySite#readMaxSequenceId}. Table hbase:meta has disabled regions too. */
+  public long readMaxSequenceId(String namespace) throws IOException {
+    try (Admin admin = rpcSite.getConnection().getAdmin()) {
+      // A former standby's region passes this id only after its opening.
+      Future<String> purgedId =
+          IoFutures.call(
+              () ->
+                  admin
+                      .getNamespaceDescriptor(namespace)
+                      .getConfiguration()
+                      .getOrDefault(Fence.PURGED_SEQUENCE_ID_PROPERTY, "0"),
+              readExecutor);
+      return IoFutures.mapAll(NamespaceTables.listNames(admin, namespace), this::listLocations)
+          .stream()
+          .flatMap(List::stream)
+          .map(HRegionLocation::getSeqNum)
+          .reduce(Long.parseLong(IoFutures.getResult(purgedId)), Math::max);
+    }
+  }
+
+  private List<HRegionLocation> listLocations(TableName table) throws IOException {
+    try (RegionLocator locator = rpcSite.getConnection().getRegionLocator(table)) {
+      return locator.getAllRegionLocations();
     }
   }
 

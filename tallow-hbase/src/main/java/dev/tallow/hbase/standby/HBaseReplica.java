@@ -461,6 +461,8 @@ final class HBaseReplica implements StandbyReplica {
       if (maxStaleTimestamp >= 0) {
         descriptor.addConfiguration(
             Fence.STALE_TIMESTAMP_PROPERTY, Long.toString(maxStaleTimestamp));
+        descriptor.addConfiguration(
+            Fence.PURGED_SEQUENCE_ID_PROPERTY, Long.toString(getPurges().readMaxSequenceId()));
       } else if (!properties.containsKey(Fence.STALE_TIMESTAMP_PROPERTY)) {
         // The clients' sequence ids stay low, so a later guard would apply these purges to them.
         getPurges().deleteAllPurges();

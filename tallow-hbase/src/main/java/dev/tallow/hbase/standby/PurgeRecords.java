@@ -29,6 +29,10 @@ record PurgeRecords(HBaseSite site, String namespace) {
         AppliedPurge.readAll(site.getConnection(), qualify(fromTable)));
   }
 
+  long readMaxSequenceId() throws IOException {
+    return AppliedPurge.readMaxSequenceId(site.getConnection(), namespace);
+  }
+
   void deletePurges(String table) throws IOException {
     AppliedPurge.deleteAll(site.getConnection(), qualify(table));
   }

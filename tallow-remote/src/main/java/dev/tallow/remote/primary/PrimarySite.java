@@ -39,6 +39,14 @@ public interface PrimarySite {
   }
 
   /**
+   * Returns a sequence id that lies below the same term floors as the greatest one of the tenant's
+   * regions. A table that was cloned from another tenant has the ids of that tenant's term.
+   */
+  default long readMaxSequenceId(TenantId tenant) throws IOException {
+    return 0;
+  }
+
+  /**
    * Returns whether the files of the site's standby are readable. Otherwise it has the damaged
    * tables loaded again, or throws if a table cannot be read for now.
    */

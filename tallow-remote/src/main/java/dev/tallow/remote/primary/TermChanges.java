@@ -77,7 +77,7 @@ public final class TermChanges {
    * Starts a tentative term of the standby. The drained site has the same data, so it follows the
    * log from the boundary, and the chains continue.
    */
-  static void completeDrain(CatalogUpdate update, long termId) {
+  static void completeDrain(CatalogUpdate update, long minNumber, long termId) {
     long boundary = update.getState().logEnd() + 1;
     StandbyControl.recordCopy(update, boundary);
     StandbyState standby = update.getState().standby();
@@ -93,7 +93,7 @@ public final class TermChanges {
                 .withPromotionCancelled()
                 .withProgress(boundary - 1, boundary - 1, content)));
     failRunningFulls(update);
-    setRecord(update, getRecord(update).completeDrain(termId, boundary));
+    setRecord(update, getRecord(update).completeDrain(minNumber, termId, boundary));
   }
 
   /**

@@ -47,6 +47,7 @@ abstract class SiteLogTestBase {
     long clockTime = Long.MAX_VALUE;
     Duration failureDuration = Duration.ofMinutes(1);
     boolean isDamaged;
+    long maxSequenceId;
     Runnable onRecord = () -> {};
 
     @Override
@@ -55,6 +56,11 @@ abstract class SiteLogTestBase {
         throw new IOException("it is down");
       }
       return new State(text, masterStartTime, true, 0, clockTime, Set.of());
+    }
+
+    @Override
+    public long readMaxSequenceId(TenantId tenant) {
+      return maxSequenceId;
     }
 
     @Override

@@ -55,6 +55,11 @@ final class ServedSite implements PrimarySite {
   }
 
   @Override
+  public long readMaxSequenceId(TenantId tenant) throws IOException {
+    return clusters.getStandby(site).getRecords().readMaxSequenceId(tenant.name());
+  }
+
+  @Override
   public Duration getFailureDuration() {
     return reads.getFailureDuration();
   }

@@ -202,6 +202,23 @@ interface RoleCases {
     }
   }
 
+  @Test
+  default void siteReportsTheSequenceIdsOfADisabledCloneFromALaterTerm() throws Exception {
+    SourceRig rig = getRig();
+    TableName origin = rig.createTenant("ids_origin", 1);
+    applyRecord(origin, "1:PRIMARY:3:SOURCE:");
+    rig.putValue(origin, "first");
+    rig.admin.snapshot("ids_origin", origin);
+    rig.createTenant("ids_clone", 1);
+    TableName clone = TableName.valueOf("ids_clone", "clone");
+    rig.admin.cloneSnapshot("ids_origin", clone);
+    rig.admin.disableTable(clone);
+
+    try (HBasePrimarySite site = new HBasePrimarySite(rig.site)) {
+      assertThat(site.readMaxSequenceId("ids_clone") >> 44).isEqualTo(3);
+    }
+  }
+
   /** A call that times out is repeated, as by the coordinator. */
   private static void retryCall(ThrowingRunnable call) {
     await()

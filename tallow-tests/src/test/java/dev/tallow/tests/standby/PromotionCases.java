@@ -388,6 +388,20 @@ interface PromotionCases {
   }
 
   @Test
+  default void clientsTombstoneStaysLiveAfterAPurgeWithTheIdsOfALaterTerm() throws Exception {
+    ScriptedTenant tenant = createTenant("later_ids");
+    tenant.logCell(DELETE_FAMILY, "r1", "d:", 10);
+    tenant.logPurge(5L << 44);
+    promoteCopy(tenant);
+
+    try (Table table = getRemoteConnection().getTable(tenant.getTableName())) {
+      table.delete(new Delete(Bytes.toBytes("r2")).addFamily(Bytes.toBytes("d"), 5));
+    }
+
+    assertThat(readCut(tenant)).containsExactly("r2/DELETE_FAMILY");
+  }
+
+  @Test
   default void raisedLimitLogsNoPutBelowAStaleTombstone() throws Exception {
     ScriptedTenant tenant = createTenant("raised_stale");
     tenant.logCell(PUT, "r1", "d:live", 20);
