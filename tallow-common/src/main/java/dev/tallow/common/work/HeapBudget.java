@@ -15,6 +15,9 @@ public final class HeapBudget {
   /** Bounds the key ranges that a server's standbys and restores write at once. */
   public static final HeapBudget RANGES = new HeapBudget(Runtime.getRuntime().maxMemory() / 2);
 
+  /** Bounds the small key ranges of current standbys, hundreds of which resume after a stall. */
+  public static final HeapBudget SHORT_STEPS = new HeapBudget(Runtime.getRuntime().maxMemory() / 4);
+
   /**
    * Bounds the raw blocks that a server's merges of log have open. Decoded, they take about twice
    * that, and the frames that folds have read take a sixteenth of the heap, so all stay under half.

@@ -10,6 +10,7 @@ import dev.tallow.remote.catalog.StandbyState.Phase;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** Advances the watermark by a step, which this server applies alone or starts as a job. */
@@ -26,6 +27,11 @@ final class LogFollower {
   private final FencedCopy copy;
   private final JobWorker worker;
   private final JobCoordinator jobs;
+
+  private @Nullable CarriedBounds carriedBounds;
+
+  /** The bounds after the step that ended at {@code watermark}. */
+  private record CarriedBounds(long epoch, long watermark, RowTombstoneBounds bounds) {}
 
   LogFollower(FencedCopy copy, JobWorker worker, JobCoordinator jobs) {
     this.context = worker.getContext();
@@ -124,8 +130,9 @@ final class LogFollower {
             ? Attempt.FIRST
             : before.repairing() ? Attempt.REPLAY_AFTER_REPAIR : Attempt.REPLAY;
     maybeFoldFrames(state, step);
+    RowTombstoneBounds bounds = takeRowBounds(standby);
     // Compaction may have replaced segments of the planning state before the target's commit.
-    try (StepInput input = new StepInput(context, context.catalog().getState(), step)) {
+    try (StepInput input = new StepInput(context, context.catalog().getState(), step, bounds)) {
       StepApplier applier =
           new StepApplier(
               context,
@@ -133,9 +140,26 @@ final class LogFollower {
               input,
               attempt,
               () -> commitTarget(step, before.withRepairing()));
-      copy.completeStep(step.to(), applier.applyStep(before, worker.getUnindexedPuts(standby)));
+      StandbyState.Replica after = applier.applyStep(before, worker.getUnindexedPuts(standby));
+      copy.completeStep(step.to(), after);
+      // The load of a stale table adds tombstones, and may leave the watermark unchanged.
+      if (after.staleTables().isEmpty()) {
+        carriedBounds = new CarriedBounds(copy.getEpoch(), step.to(), bounds);
+      }
     }
     context.frames().releaseFrames(context.catalog().getTenant(), step.to() - PRECEDING_MILLIS);
+  }
+
+  /** Returns the last step's bounds, unless anything else may have written tombstones since. */
+  private RowTombstoneBounds takeRowBounds(StandbyState standby) {
+    CarriedBounds carried = carriedBounds;
+    carriedBounds = null;
+    return carried != null
+            && carried.epoch() == copy.getEpoch()
+            && carried.watermark() == standby.watermark()
+            && standby.replica().staleTables().isEmpty()
+        ? carried.bounds()
+        : new RowTombstoneBounds(standby.replica().tombstones().getMaxStoredTimestamp());
   }
 
   private static long countStoredSegments(CatalogState state, long from, long to) {

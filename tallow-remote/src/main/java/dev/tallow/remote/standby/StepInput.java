@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What one server reads from the repository for a step. Its key ranges share it. Thread-safe. */
 final class StepInput implements Closeable {
-  /** A smaller range reserves nothing, so that a current tenant waits for no backlog. */
+  /** A smaller range has another budget, so that a current tenant waits for no backlog. */
   private static final long MIN_RESERVED_BYTES = 16 << 20;
 
   /** The open blocks of a cursor over an image, and the block of an HFile. */
@@ -30,16 +30,27 @@ final class StepInput implements Closeable {
   private final Step precedingStep;
   private final Closer resources = Closer.create();
   private final LogRange log;
+  private final boolean isInMemory;
   private final List<Purge> purges;
   private final LogRange precedingLog;
   private final Map<String, PinnedImage> images = new HashMap<>();
 
+  private final RowTombstoneBounds rowBounds;
+
   /** {@code state} has the step's target, which keeps compaction away from its segments. */
   StepInput(StandbyContext context, CatalogState state, Step step) throws IOException {
+    this(context, state, step, new RowTombstoneBounds(Long.MAX_VALUE));
+  }
+
+  /** {@code rowBounds} covers the source's tombstones before the step, and gets the step's own. */
+  StepInput(StandbyContext context, CatalogState state, Step step, RowTombstoneBounds rowBounds)
+      throws IOException {
+    this.rowBounds = rowBounds;
     step.requireLog(state);
     this.context = context;
     this.step = step;
     this.precedingStep = step.findPreceding(state, context.getWindow());
+    this.isInMemory = context.getWindow().covers(step.from(), step.to());
     this.log = openLog(state, step);
     this.purges = step.listPurges(state);
     this.precedingLog = openLog(state, precedingStep);
@@ -52,7 +63,9 @@ final class StepInput implements Closeable {
   /** Waits for the heap that applying the log of {@code range} takes. */
   HeapBudget.Reservation reserveLogHeap(TableRange range) throws IOException {
     long byteCount = log.estimateHeapBytes(range.table(), range.rows());
-    return HeapBudget.RANGES.reserveBytes(byteCount < MIN_RESERVED_BYTES ? 0 : byteCount);
+    return byteCount >= MIN_RESERVED_BYTES
+        ? HeapBudget.RANGES.reserveBytes(byteCount)
+        : HeapBudget.SHORT_STEPS.reserveBytes(isInMemory ? byteCount : 0);
   }
 
   /** Waits for the heap that reading one range of an image takes. */
@@ -74,6 +87,10 @@ final class StepInput implements Closeable {
 
   Step getStep() {
     return step;
+  }
+
+  RowTombstoneBounds getRowBounds() {
+    return rowBounds;
   }
 
   LogRange getLog() {

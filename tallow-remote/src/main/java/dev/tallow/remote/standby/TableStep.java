@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Turns the log of one key range in a step into writes that give the standby the source's visible
  * content.
  *
- * <p>Only rows with a put at or below the newest stored tombstone, a column reset or an ordered
- * tombstone are read from the standby, and only those that remain undecided are read from the
- * repository.
+ * <p>Only rows with a put at or below the bound of their stored tombstones, a column reset or an
+ * ordered tombstone are read from the standby, and only those that remain undecided are read from
+ * the repository.
  */
 final class TableStep {
   /** A repair may cost a major compaction, so its rows are collected across batches. */
@@ -48,6 +48,11 @@ final class TableStep {
 
   /** Bounds the tombstones that the standby had before this step. */
   private final long maxStoredTimestamp;
+
+  /**
+   * Bounds the stored tombstones that the applier invented, which {@link RowTombstoneBounds} lacks.
+   */
+  private final long maxStoredStaleTimestamp;
 
   private final List<RowChange> undecided = new ArrayList<>();
   private final List<Cell> indexEntries = new ArrayList<>();
@@ -84,12 +89,13 @@ final class TableStep {
         replica
             .findSchema(range.destination())
             .orElseThrow(() -> new IOException("the standby lacks table " + range.destination()));
-    this.writer = new TableWriter(replica, schema, tombstones);
+    this.writer = new TableWriter(replica, schema, tombstones, input.getRowBounds());
     this.maxStaleTimestamp =
         input.getStep().purgesTombstones(range.table())
             ? Long.MAX_VALUE
             : tombstones.maxStaleTimestamp();
     this.maxStoredTimestamp = tombstones.getMaxStoredTimestamp();
+    this.maxStoredStaleTimestamp = tombstones.maxStaleTimestamp();
     this.repairing = attempt == Attempt.REPLAY_AFTER_REPAIR;
   }
 
@@ -251,7 +257,10 @@ final class TableStep {
   private boolean needsRawCells(RowChange change) {
     return change.hasResets()
         || !change.getOrderedCells().isEmpty()
-        || hasPutUpTo(change, maxStoredTimestamp);
+        || (hasPutUpTo(change, maxStoredTimestamp)
+            && hasPutUpTo(
+                change,
+                Math.max(maxStoredStaleTimestamp, input.getRowBounds().getBound(change.getRow()))));
   }
 
   private boolean hasPutUpTo(RowChange change, long maxTimestamp) {

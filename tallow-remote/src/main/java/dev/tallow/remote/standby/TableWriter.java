@@ -23,11 +23,21 @@ import java.util.stream.Stream;
 final class TableWriter {
   private final StandbyReplica replica;
   private final TableSchema schema;
+  private final RowTombstoneBounds rowBounds;
   private long maxTimestamp;
   private long maxStaleTimestamp;
   private long maxClockTimestamp;
 
   TableWriter(StandbyReplica replica, TableSchema schema, StandbyState.Tombstones tombstones) {
+    this(replica, schema, tombstones, new RowTombstoneBounds(Long.MAX_VALUE));
+  }
+
+  TableWriter(
+      StandbyReplica replica,
+      TableSchema schema,
+      StandbyState.Tombstones tombstones,
+      RowTombstoneBounds rowBounds) {
+    this.rowBounds = rowBounds;
     this.replica = replica;
     this.schema = schema;
     this.maxTimestamp = tombstones.maxTimestamp();
@@ -55,6 +65,7 @@ final class TableWriter {
     }
     if (TombstoneIndex.isTombstone(cell)) {
       maxTimestamp = Math.max(maxTimestamp, cell.timestamp());
+      rowBounds.addTombstone(cell);
     }
     return cell;
   }

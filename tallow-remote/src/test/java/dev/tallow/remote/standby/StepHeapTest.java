@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.KeyRange;
@@ -60,7 +61,29 @@ class StepHeapTest {
     assertThat(writeCount).hasValue(2);
   }
 
+  @Test
+  @Timeout(300)
+  void smallRangeFromFramesWaitsOnlyForTheBudgetOfShortSteps() throws Exception {
+    TableStep current = createStep("current", 1_000_000, /* keepsFrame= */ true);
+    FutureTask<?> task = new FutureTask<>(() -> current.applyRange(null));
+    Thread thread = new Thread(task);
+
+    try (var unused = HeapBudget.RANGES.reserveBytes(Long.MAX_VALUE)) {
+      try (var unusedToo = HeapBudget.SHORT_STEPS.reserveBytes(Long.MAX_VALUE)) {
+        thread.start();
+        await().forever().until(() -> task.isDone() || LockSupport.getBlocker(thread) != null);
+        assertThat(writeCount).hasValue(0);
+      }
+      task.get();
+    }
+    assertThat(writeCount).hasValue(1);
+  }
+
   private TableStep createStep(String name, int valueBytes) throws IOException {
+    return createStep(name, valueBytes, /* keepsFrame= */ false);
+  }
+
+  private TableStep createStep(String name, int valueBytes, boolean keepsFrame) throws IOException {
     Storage storage = Storages.open(new FileObjectStore(directory));
     TenantCatalog catalog =
         new Repository(storage, InstantSource.system()).open(new TenantId(name, 1));
@@ -69,11 +92,14 @@ class StepHeapTest {
     run.append(
         "t", new Cell(KEY, KEY, KEY, 1, CellType.PUT, new byte[valueBytes], Cell.EMPTY, 1, 1));
     RunFormat.Encoded part = run.finish();
-    catalog.appendSegments(
-        List.of(
-            new Segment(
-                0, 1, List.of(catalog.storePart(part.object(), part.content())), List.of(), null)),
-        0);
+    Segment segment =
+        new Segment(
+            0, 1, List.of(catalog.storePart(part.object(), part.content())), List.of(), null);
+    catalog.appendSegments(List.of(segment), 0);
+    RecentFrames frames = new RecentFrames();
+    if (keepsFrame) {
+      frames.addFrame(catalog.getTenant(), LogFrame.encode(0, segment, List.of(part.content())));
+    }
 
     StandbyReplica replica =
         Reflection.newProxy(
@@ -85,8 +111,7 @@ class StepHeapTest {
                   default -> throw new UnsupportedOperationException(method.getName());
                 });
     StandbyContext context =
-        new StandbyContext(
-            catalog, storage, null, null, null, null, null, Runnable::run, new RecentFrames());
+        new StandbyContext(catalog, storage, null, null, null, null, null, Runnable::run, frames);
     return new TableStep(
         replica,
         new StepInput(context, catalog.getState(), new Step(0, 1, List.of())),

@@ -106,6 +106,22 @@ interface FrameCases {
   }
 
   @Test
+  default void onlyAPutBelowATombstoneOfItsOwnRowIsRead() throws Exception {
+    ScriptedTenant tenant = createAttachedTenant("row_bounds");
+    tenant.logCell(DELETE_COLUMN, "r1", "d:a", 9);
+    applyPut(tenant, 2);
+    int readCount = getCluster().countCalls("readRawCells");
+
+    applyPut(tenant, 3);
+    assertThat(getCluster().countCalls("readRawCells")).isEqualTo(readCount);
+
+    tenant.logCell(PUT, "r1", "d:a", 8);
+    applyPut(tenant, 4);
+    assertThat(getCluster().countCalls("readRawCells")).isEqualTo(readCount + 1);
+    tenant.applyAndCompare();
+  }
+
+  @Test
   default void stepThatNoGroupCommitTakesIsCommittedAlone() throws Exception {
     ScriptedTenant tenant = createAttachedTenant("overdue");
 
