@@ -20,12 +20,14 @@ public sealed interface GroupChange {
    *
    * @param pack holds the frames that lead to {@code ends}; null if there are none
    * @param idleEnds the tails whose frame is idle
+   * @param nextSequence the new {@link GroupState#sequence}; null for one more than the old one
    */
   record Append(
       @Nullable Pack pack,
       Map<Long, TailPosition> ends,
       Map<Long, FrameSummary> summaries,
-      Map<Long, IdleEnd> idleEnds)
+      Map<Long, IdleEnd> idleEnds,
+      @Nullable Long nextSequence)
       implements GroupChange {}
 
   /** All that is kept of an idle frame. */

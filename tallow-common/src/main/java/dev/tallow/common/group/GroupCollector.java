@@ -197,7 +197,7 @@ public final class GroupCollector {
       List<GroupChange> skips =
           Collections.nCopies(
               (int) Math.min(lastPack - sequence + 1, MAX_SKIP_COUNT),
-              new GroupChange.Append(null, Map.of(), Map.of(), Map.of()));
+              new GroupChange.Append(null, Map.of(), Map.of(), Map.of(), null));
       logs.openLog(log).commit(state -> state.sequence() == sequence ? skips : List.of());
     }
   }

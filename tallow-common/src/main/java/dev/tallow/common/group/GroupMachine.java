@@ -8,8 +8,10 @@ import com.google.common.collect.TreeRangeSet;
 import dev.tallow.common.store.CommitLog;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +85,8 @@ final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChan
     } else if (change instanceof GroupChange.Append append) {
       appendFrames(state, append, tails);
       packs = addPack(state, append.pack());
-      sequence++;
+      sequence = Objects.requireNonNullElse(append.nextSequence(), sequence + 1);
+      checkState(sequence >= state.sequence(), "nextSequence=%s is in the past", sequence);
     } else if (change instanceof GroupChange.SetStandbySteps set) {
       set.steps()
           .forEach(
@@ -147,7 +150,9 @@ final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChan
                   id,
                   tail.end().frameCount());
               FrameSummary summary = append.summaries().get(id);
-              if (summary == null || summary.pack() != state.sequence()) {
+              if (summary == null
+                  || summary.pack() != Objects.requireNonNull(append.pack()).number()
+                  || summary.pack() <= tail.lastPack()) {
                 throw new IllegalStateException(
                     "the frame of tail " + id + " has summary=" + summary);
               }
@@ -192,12 +197,13 @@ final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChan
       return state.packs();
     }
     checkState(
-        pack.number() == state.sequence(),
+        pack.number() >= state.sequence(),
         "a pack with number=%s may have been deleted, because the log is at sequence=%s",
         pack.number(),
         state.sequence());
     List<Pack> packs = new ArrayList<>(state.packs());
     packs.add(pack);
+    packs.sort(Comparator.comparingLong(Pack::number));
     return packs;
   }
 

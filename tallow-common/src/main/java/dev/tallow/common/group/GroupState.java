@@ -11,10 +11,10 @@ import java.util.stream.Collectors;
  * The state of a group log. Its size grows with the tenants and the unfolded packs, and not with
  * the frames.
  *
- * @param sequence the number of appends. A shared pack with a lower one can no longer be committed,
- *     so it is garbage unless {@code packs} has it.
+ * @param sequence a shared pack with a lower number can no longer be committed, so it is garbage
+ *     unless {@code packs} has it
  * @param tails by their random ids
- * @param packs the shared packs that a tail needs, in order of sequence
+ * @param packs the shared packs that a tail needs, in order of their numbers
  * @param sealed whether all tails are closed and none may open
  * @param marker see {@link GroupChange.SetMarker}
  */

@@ -3,13 +3,18 @@ package dev.tallow.common.group;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.tallow.common.format.LogFrame;
+import dev.tallow.common.group.GroupBatch.FrameRequest;
+import dev.tallow.common.group.GroupBatch.StepRequest;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.OverlappingStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,21 +23,32 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Commits the waiting frames of the tenants that a {@link TailAttacher} has attached. It reads no
  * catalog and no key, so no tenant's storage can delay another's frames, and it holds at most one
- * frame per tenant. Thread-safe.
+ * frame per tenant. Commits of different tenants' frames may overlap: their packs are written
+ * concurrently, and either may take effect first. Thread-safe.
  */
 public final class GroupWriter {
   /** Frames beyond this size wait for the next commit, in which they come first. */
   private static final int MAX_PACK_BYTES = 64 << 20;
 
+  /**
+   * The commit of a smaller pack is staged while that is written, which makes other commits wait. A
+   * larger pack is awaited first.
+   */
+  private static final int MAX_OVERLAPPED_PACK_BYTES = 8 << 20;
+
   private final GroupLogs logs;
   private final String log;
+  private final Executor packExecutor;
   private final CloseRequests closeRequests;
   private final Map<TenantId, AttachedTail> tails = new ConcurrentHashMap<>();
   private final Map<Long, FrameRequest> frames = new ConcurrentHashMap<>();
@@ -42,27 +58,35 @@ public final class GroupWriter {
   private volatile boolean opened;
   private volatile boolean corrupt;
 
-  /** The last pack, from its write until it is known to be in the store that has its commit. */
+  /** The batches between their start and their answers. Guarded by this writer. */
+  private final Set<GroupBatch> runningBatches = new HashSet<>();
+
+  /** The pack numbers of {@link #runningBatches}. Guarded by this writer. */
+  private final Map<GroupBatch, Long> packNumbers = new HashMap<>();
+
+  /** Guarded by this writer. */
+  private long nextPackNumber;
+
+  /** Held from a commit until its listener has returned. Fair, for {@link #awaitRunningCommit}. */
+  private final Lock commitLock = new ReentrantLock(true);
+
+  /**
+   * The last pack, from its commit until it is known to be in the store that has that commit.
+   * Guarded by {@link #commitLock}.
+   */
   private PackBuilder.@Nullable Built uncheckedPack;
 
   /** A tail that its tenant's catalog is known to have referred to. */
   record AttachedTail(long id, FrameEncryption cipher) {}
 
-  /** {@code round} is the number of commits that had begun at the submission. */
-  private record FrameRequest(
-      TenantId tenant,
-      AttachedTail tail,
-      LogFrame frame,
-      long round,
-      CompletableFuture<FrameReceipt> receipt) {}
-
-  /** A frame that starts at the end of its tail. An idle one has no {@code summary}. */
-  private record Addition(LogFrame frame, TailPosition end, @Nullable FrameSummary summary) {}
-
-  private record StepRequest(byte[] step, CompletableFuture<Boolean> result) {}
-
   /** Writes a new log, whose name is {@code process}, a dot and a random number. */
   public GroupWriter(GroupLogs logs, String process) {
+    this(logs, process, Runnable::run);
+  }
+
+  /** {@code packExecutor} runs three tasks for each pack, and should run nothing else. */
+  public GroupWriter(GroupLogs logs, String process, Executor packExecutor) {
+    this.packExecutor = packExecutor;
     this.logs = logs;
     this.log = logs.createLogName(process);
     this.closeRequests = logs.subscribeToCloseRequests(log);
@@ -94,20 +118,20 @@ public final class GroupWriter {
     return state;
   }
 
-  /** Stores {@code pack} before the commit takes effect. */
+  /** The commit takes effect only after {@code packWrite}. */
   private GroupState commitChanges(
-      PackBuilder.@Nullable Built pack, Function<GroupState, List<GroupChange>> decision)
+      PackStore.@Nullable PackWrite packWrite, Function<GroupState, List<GroupChange>> decision)
       throws IOException {
     try {
-      if (pack == null) {
+      if (packWrite == null) {
         return logs.openLog(log).commit(decision).state();
       }
-      OverlappingStore.Prerequisite packWrite =
+      OverlappingStore.Prerequisite prerequisite =
           () -> {
-            logs.getPacks().storePack(log, pack);
-            uncheckedPack = pack;
+            packWrite.await();
+            uncheckedPack = packWrite.built();
           };
-      return logs.openLog(log).commitAfter(packWrite, decision).state();
+      return logs.openLog(log).commitAfter(prerequisite, decision).state();
     } catch (CorruptObjectException e) {
       corrupt = true;
       throw e;
@@ -180,7 +204,7 @@ public final class GroupWriter {
     return !frames.isEmpty() || !steps.isEmpty();
   }
 
-  /** Refuses the waiting requests and all later ones. No commit may be running. */
+  /** Refuses all requests, also those that a running commit may yet make durable. */
   public void close() {
     closed = true;
     logs.abandonLog(log);
@@ -201,86 +225,119 @@ public final class GroupWriter {
    * outdated state, stays for the next call.
    */
   public void commitRequests() throws IOException {
-    commitRequests(committed -> {});
+    Optional<GroupBatch> batch = startCommit();
+    if (batch.isPresent()) {
+      finishCommit(batch.get(), committed -> {});
+    }
   }
 
   /**
-   * Also passes the durable frames to {@code listener}, before any request is answered.
-   *
-   * @return whether a frame has stayed for the next call
+   * Takes the requests that no running commit has, and starts to write their pack. The caller must
+   * pass the result to {@link #finishCommit}.
    */
-  public boolean commitRequests(FrameListener listener) throws IOException {
-    // The answers run their callbacks, which must not hold this writer's lock.
-    List<Runnable> answers = new ArrayList<>();
+  public Optional<GroupBatch> startCommit() throws IOException {
+    GroupBatch batch = selectBatch();
+    if (batch == null) {
+      return Optional.empty();
+    }
     try {
-      Map<TenantId, LogFrame> committed = commitAndCollectAnswers(answers);
-      if (!committed.isEmpty()) {
-        listener.onCommit(committed);
+      GroupState base = logs.openLog(log).getCached().state();
+      long number = assignPackNumber(batch, base);
+      PackBuilder builder = batch.encryptFrames(base, number);
+      if (!builder.isEmpty()) {
+        PackBuilder.Built built = logs.buildPack(builder, Pack.Kind.SHARED, number);
+        batch.setPackWrite(logs.getPacks().startWrite(log, built, packExecutor));
       }
-      return frames.values().stream().anyMatch(request -> request.round() < round.get());
-    } finally {
-      answers.forEach(Runnable::run);
-    }
-  }
-
-  private synchronized Map<TenantId, LogFrame> commitAndCollectAnswers(List<Runnable> answers)
-      throws IOException {
-    round.incrementAndGet();
-    List<FrameRequest> frameBatch = selectFrames();
-    Map<Long, StepRequest> stepBatch = new TreeMap<>(steps);
-    if (frameBatch.isEmpty() && stepBatch.isEmpty()) {
-      return Map.of();
-    }
-    Map<Long, Addition> additions = new TreeMap<>();
-    GroupState state;
-    try {
-      state = commitBatch(frameBatch, stepBatch, additions);
+      return Optional.of(batch);
     } catch (IOException | RuntimeException e) {
-      for (FrameRequest request : frameBatch) {
-        frames.remove(request.tail().id(), request);
-        answers.add(() -> request.receipt().completeExceptionally(e));
-      }
-      steps.keySet().removeAll(stepBatch.keySet());
-      stepBatch
-          .values()
-          .forEach(request -> answers.add(() -> request.result().completeExceptionally(e)));
+      failBatch(batch, e);
       throw e;
     }
-    forgetClosedTails(state, frameBatch, stepBatch);
-    Map<TenantId, LogFrame> committed = new TreeMap<>();
-    for (FrameRequest request : frameBatch) {
-      long id = request.tail().id();
-      Tail tail = state.tails().get(id);
-      Addition addition = additions.get(id);
-      Optional<FrameReceipt> receipt;
-      if (tail != null && addition != null && tail.end().equals(addition.end())) {
-        committed.put(request.tenant(), addition.frame());
-        receipt = Optional.of(new FrameReceipt(FrameReceipt.Status.DURABLE, tail.end().time()));
-      } else {
-        receipt = findAnswer(state, request);
-      }
-      if (receipt.isPresent()) {
-        frames.remove(id, request);
-        answers.add(() -> request.receipt().complete(receipt.get()));
-      }
-    }
-    steps.keySet().removeAll(stepBatch.keySet());
-    stepBatch.forEach(
-        (id, request) -> answers.add(() -> request.result().complete(state.isOpen(id))));
-    return committed;
   }
 
-  /** Only the tails of the batch: one that was attached meanwhile is missing from {@code state}. */
-  private void forgetClosedTails(
-      GroupState state, List<FrameRequest> frameBatch, Map<Long, StepRequest> stepBatch) {
-    Set<Long> closedIds = new HashSet<>(stepBatch.keySet());
-    frameBatch.forEach(request -> closedIds.add(request.tail().id()));
-    closedIds.removeIf(state::isOpen);
+  private synchronized @Nullable GroupBatch selectBatch() {
+    round.incrementAndGet();
+    Map<Long, StepRequest> stepBatch = new TreeMap<>(steps);
+    runningBatches.forEach(running -> stepBatch.keySet().removeAll(running.steps.keySet()));
+    GroupBatch batch = new GroupBatch(selectFrames(), stepBatch);
+    if (batch.frames.isEmpty() && stepBatch.isEmpty()) {
+      return null;
+    }
+    runningBatches.add(batch);
+    return batch;
+  }
+
+  /** Numbers never repeat, so a tail's later frame is in a pack with a greater one. */
+  private synchronized long assignPackNumber(GroupBatch batch, GroupState base) {
+    long number = Math.max(nextPackNumber, base.sequence());
+    nextPackNumber = number + 1;
+    packNumbers.put(batch, number);
+    return number;
+  }
+
+  /** Returns the least number with which a batch other than {@code batch} may commit a pack. */
+  private synchronized long computeNextSequence(GroupBatch batch) {
+    return Maps.filterKeys(packNumbers, other -> !other.equals(batch)).values().stream()
+        .reduce(nextPackNumber, Math::min);
+  }
+
+  /**
+   * Commits {@code batch}, passes its durable frames to {@code listener}, and answers its requests.
+   *
+   * @return whether a frame has stayed for the next commit
+   */
+  public boolean finishCommit(GroupBatch batch, FrameListener listener) throws IOException {
+    GroupState state;
+    try {
+      state = commitBatch(batch, listener);
+    } catch (IOException | RuntimeException e) {
+      failBatch(batch, e);
+      throw e;
+    }
+    // Only the tails of the batch: one that was attached meanwhile is missing from this state.
+    Set<Long> closedIds = Sets.filter(batch.listTailIds(), id -> !state.isOpen(id));
     tails.values().removeIf(tail -> closedIds.contains(tail.id()));
+    Map<FrameRequest, FrameReceipt> receipts = new LinkedHashMap<>();
+    for (FrameRequest request : batch.frames) {
+      batch.findAnswer(state, request).ifPresent(receipt -> receipts.put(request, receipt));
+    }
+    boolean hasStayed = removeBatch(batch, receipts.keySet());
+    // The answers run their callbacks, which must not hold this writer's locks.
+    receipts.forEach((request, receipt) -> request.receipt().complete(receipt));
+    batch.steps.forEach((id, request) -> request.result().complete(state.isOpen(id)));
+    return hasStayed;
+  }
+
+  private void failBatch(GroupBatch batch, Exception failure) {
+    removeBatch(batch, batch.frames);
+    batch.frames.forEach(request -> request.receipt().completeExceptionally(failure));
+    batch.steps.values().forEach(request -> request.result().completeExceptionally(failure));
+  }
+
+  /** Returns whether a frame that has missed a commit can be in the next. */
+  private synchronized boolean removeBatch(GroupBatch batch, Collection<FrameRequest> answered) {
+    answered.forEach(request -> frames.remove(request.tail().id(), request));
+    steps.keySet().removeAll(batch.steps.keySet());
+    runningBatches.remove(batch);
+    packNumbers.remove(batch);
+    return listSelectableFrames().stream().anyMatch(request -> request.round() < round.get());
+  }
+
+  /** Returns once the listeners have the frames of every commit that was visible before. */
+  public void awaitRunningCommit() {
+    commitLock.lock();
+    commitLock.unlock();
+  }
+
+  private List<FrameRequest> listSelectableFrames() {
+    Map<Long, FrameRequest> selectable = new HashMap<>(frames);
+    runningBatches.forEach(
+        running -> running.frames.forEach(request -> selectable.remove(request.tail().id())));
+    return new ArrayList<>(selectable.values());
   }
 
   private List<FrameRequest> selectFrames() {
-    List<FrameRequest> waiting = new ArrayList<>(frames.values());
+    List<FrameRequest> waiting = listSelectableFrames();
     waiting.sort(
         Comparator.comparingLong(FrameRequest::round)
             .thenComparingInt(request -> request.frame().getContent().length)
@@ -295,57 +352,35 @@ public final class GroupWriter {
     return waiting;
   }
 
-  /** Fills {@code additions} with the frames that it tries to append, by tail id. */
-  private GroupState commitBatch(
-      List<FrameRequest> frameBatch,
-      Map<Long, StepRequest> stepBatch,
-      Map<Long, Addition> additions)
-      throws IOException {
-    checkPack();
-    closeRequestedTails();
-    GroupState base = logs.openLog(log).getCached().state();
-    PackBuilder builder = new PackBuilder();
-    for (FrameRequest request : frameBatch) {
-      long id = request.tail().id();
-      Tail tail = base.tails().get(id);
-      if (tail != null && findAnswer(base, request).isEmpty()) {
-        LogFrame frame = request.frame().trimTo(tail.end().time());
-        TailPosition end = tail.end().advanceBy(frame);
-        FrameSummary summary = null;
-        if (!frame.isIdle()) {
-          FrameEncryption cipher = request.tail().cipher();
-          builder.addFrame(
-              id, end.frameCount(), new StoredFrame(tail.end(), frame).encrypt(cipher, id));
-          summary = FrameSummary.of(frame, tail, base.sequence(), id, cipher);
-        }
-        additions.put(id, new Addition(frame, end, summary));
+  private GroupState commitBatch(GroupBatch batch, FrameListener listener) throws IOException {
+    PackStore.PackWrite write = batch.getPackWrite();
+    if (write != null
+        && (write.isDone() || write.built().content().length > MAX_OVERLAPPED_PACK_BYTES)) {
+      write.await();
+    }
+    commitLock.lock();
+    try {
+      checkPack();
+      closeRequestedTails();
+      long nextSequence = computeNextSequence(batch);
+      GroupState committed = commitChanges(write, state -> batch.buildChanges(state, nextSequence));
+      if (write != null && !committed.packs().contains(write.built().pack())) {
+        uncheckedPack = null;
       }
+      checkPack();
+      Map<TenantId, LogFrame> appended = new TreeMap<>();
+      for (FrameRequest request : batch.frames) {
+        batch
+            .findAppendedFrame(committed, request)
+            .ifPresent(frame -> appended.put(request.tenant(), frame));
+      }
+      if (!appended.isEmpty()) {
+        listener.onCommit(appended);
+      }
+      return committed;
+    } finally {
+      commitLock.unlock();
     }
-    PackBuilder.Built built =
-        builder.isEmpty() ? null : logs.buildPack(builder, Pack.Kind.SHARED, base.sequence());
-    Pack pack = built == null ? null : built.pack();
-    GroupState committed =
-        commitChanges(
-            built,
-            state -> {
-              List<GroupChange> changes = new ArrayList<>();
-              // With a later sequence, the collector may have deleted the pack.
-              if (state.sequence() == base.sequence()) {
-                buildAppend(base, state, pack, additions).ifPresent(changes::add);
-              }
-              Map<Long, StepRequest> openSteps = Maps.filterKeys(stepBatch, state::isOpen);
-              if (!openSteps.isEmpty()) {
-                changes.add(
-                    new GroupChange.SetStandbySteps(
-                        Maps.transformValues(openSteps, StepRequest::step)));
-              }
-              return changes;
-            });
-    if (pack != null && committed.sequence() <= pack.number()) {
-      uncheckedPack = null;
-    }
-    checkPack();
-    return committed;
   }
 
   private void closeRequestedTails() throws IOException {
@@ -369,55 +404,5 @@ public final class GroupWriter {
       logs.getPacks().restorePack(log, uncheckedPack);
       uncheckedPack = null;
     }
-  }
-
-  /** Omits the tails that have changed since {@code base}. Readers ignore their frames. */
-  private static Optional<GroupChange> buildAppend(
-      GroupState base, GroupState state, @Nullable Pack pack, Map<Long, Addition> additions) {
-    Map<Long, TailPosition> ends = new TreeMap<>();
-    Map<Long, FrameSummary> summaries = new TreeMap<>();
-    Map<Long, GroupChange.IdleEnd> idleEnds = new TreeMap<>();
-    additions.forEach(
-        (id, addition) -> {
-          Tail before = base.tails().get(id);
-          Tail tail = state.tails().get(id);
-          if (before == null || tail == null || tail.closed() || !tail.end().equals(before.end())) {
-            return;
-          }
-          if (addition.summary() == null) {
-            idleEnds.put(
-                id,
-                new GroupChange.IdleEnd(
-                    addition.end().time(), addition.frame().getClockErrorMillis()));
-          } else {
-            ends.put(id, addition.end());
-            summaries.put(id, addition.summary());
-          }
-        });
-    return ends.isEmpty() && idleEnds.isEmpty()
-        ? Optional.empty()
-        : Optional.of(
-            new GroupChange.Append(ends.isEmpty() ? null : pack, ends, summaries, idleEnds));
-  }
-
-  /** Returns the answer to a frame that cannot extend its tail in {@code state}. */
-  private static Optional<FrameReceipt> findAnswer(GroupState state, FrameRequest request) {
-    Tail tail = state.tails().get(request.tail().id());
-    if (tail == null || tail.closed()) {
-      return Optional.of(FrameReceipt.DETACHED);
-    }
-    LogFrame frame = request.frame();
-    if (frame.getTerm() != tail.term()) {
-      // The end of another term's log confirms nothing of the sender's.
-      return Optional.of(new FrameReceipt(FrameReceipt.Status.WRONG_TERM, 0));
-    }
-    long end = tail.end().time();
-    // If the log lacks that start of a master, the source has gone back. Only the catalog can tell.
-    if (frame.getFrom() > end || frame.hasMasterStartUpTo(end)) {
-      return Optional.of(new FrameReceipt(FrameReceipt.Status.DISCONTIGUOUS, end));
-    }
-    return frame.getTo() <= end
-        ? Optional.of(new FrameReceipt(FrameReceipt.Status.DURABLE, end))
-        : Optional.empty();
   }
 }

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /**
  * An object with frames. See {@link PackBuilder} for its layout.
  *
- * @param number for a shared pack, the {@link GroupState#sequence} that its commit started from;
+ * @param number for a shared pack, at least the {@link GroupState#sequence} at its commit;
  *     otherwise the id of its tail
  * @param nonce distinguishes the attempts to store a pack with this {@code number}
  * @param indexLength of each of the index's two copies

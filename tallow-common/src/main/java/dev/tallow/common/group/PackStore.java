@@ -5,8 +5,8 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.DocumentFormat;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
-import dev.tallow.common.store.OverlappingStore;
 import dev.tallow.common.store.UnreadableObjectException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -67,19 +69,35 @@ final class PackStore {
     return getDirectory(log) + "/" + Pack.COPY_PREFIX + pack.formatName();
   }
 
+  /** The running write of a pack, its copy and its cache entry. */
+  record PackWrite(PackBuilder.Built built, CompletableFuture<Void> completion) {
+    boolean isDone() {
+      return completion.isDone();
+    }
+
+    /** Nothing may refer to the pack before this call returns. */
+    void await() throws IOException {
+      IoFutures.getResult(completion);
+    }
+  }
+
+  void storePack(String log, PackBuilder.Built built) throws IOException {
+    startWrite(log, built, Runnable::run).await();
+  }
+
   /**
    * Makes the pack durable in two objects, because the source releases a confirmed range long
-   * before a fold would find it damaged. Nothing may refer to it before this call returns.
+   * before a fold would find it damaged.
    */
-  void storePack(String log, PackBuilder.Built built) throws IOException {
+  PackWrite startWrite(String log, PackBuilder.Built built, Executor executor) {
     String name = getName(log, built.pack());
-    // The name has a nonce, so an object that exists already is from a retry of this request.
-    OverlappingStore.createInOrder(
-        store,
-        () -> store.createUnique(name, built.content()),
-        getCopyName(log, built.pack()),
-        built.content());
-    writeCache(name, built.content());
+    String copyName = getCopyName(log, built.pack());
+    return new PackWrite(
+        built,
+        CompletableFuture.allOf(
+            IoFutures.run(() -> store.createUnique(name, built.content()), executor),
+            IoFutures.run(() -> store.createUnique(copyName, built.content()), executor),
+            IoFutures.run(() -> writeCache(name, built.content()), executor)));
   }
 
   /** Throws {@link FileNotFoundException} unless the site's store has {@code pack} now. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.group.FrameListener;
 import dev.tallow.common.group.FrameReceipt;
+import dev.tallow.common.group.GroupBatch;
 import dev.tallow.common.group.GroupWriter;
 import dev.tallow.common.group.TailAttacher;
 import dev.tallow.common.model.TenantId;
@@ -53,6 +54,7 @@ public final class FrameReceiver {
   private final Predicate<String> isOwned;
   private final InstantSource clock;
   private final Executor executor;
+  private final Executor packExecutor;
   private final List<FrameListener> listeners = new CopyOnWriteArrayList<>();
   private final Map<TenantId, WaitingFrame> attaching = new ConcurrentHashMap<>();
 
@@ -69,27 +71,41 @@ public final class FrameReceiver {
   private record WaitingFrame(
       Site site, LogFrame frame, long time, CompletableFuture<FrameReceipt> receipt) {}
 
-  /**
-   * @param process this process's name among the servers
-   * @param isOwned whether this process runs the jobs of a namespace
-   * @param executor runs the attachments
-   */
+  /** Writes each pack and its copy on the committing thread. */
   public FrameReceiver(
       Repository repository,
       String process,
       Predicate<String> isOwned,
       InstantSource clock,
       Executor executor) {
+    this(repository, process, isOwned, clock, executor, Runnable::run);
+  }
+
+  /**
+   * @param process this process's name among the servers
+   * @param isOwned whether this process runs the jobs of a namespace
+   * @param executor runs the attachments
+   * @param packExecutor writes the packs
+   */
+  public FrameReceiver(
+      Repository repository,
+      String process,
+      Predicate<String> isOwned,
+      InstantSource clock,
+      Executor executor,
+      Executor packExecutor) {
     this.repository = repository;
     this.process = process;
     this.isOwned = isOwned;
     this.clock = clock;
     this.executor = executor;
-    this.session = createSession(repository.getTails(), process, executor);
+    this.packExecutor = packExecutor;
+    this.session = createSession();
   }
 
-  private static Session createSession(RepositoryTails tails, String process, Executor executor) {
-    GroupWriter writer = new GroupWriter(tails.getLogs(), process);
+  private Session createSession() {
+    RepositoryTails tails = repository.getTails();
+    GroupWriter writer = new GroupWriter(tails.getLogs(), process, packExecutor);
     return new Session(writer, new TailAttacher(tails.getLogs(), tails, writer, executor));
   }
 
@@ -234,11 +250,11 @@ public final class FrameReceiver {
   }
 
   /**
-   * Makes a group commit if one is due.
+   * Makes a group commit if one is due. It overlaps that of a concurrent call.
    *
    * @return the delay after which another call is needed, unless a wake-up comes first
    */
-  public synchronized Optional<Duration> commitIfDue() throws IOException {
+  public Optional<Duration> commitIfDue() throws IOException {
     long now = clock.millis();
     long delayMillis = Long.MAX_VALUE;
     for (WaitingFrame waiting : attaching.values()) {
@@ -249,27 +265,38 @@ public final class FrameReceiver {
         delayMillis = Math.min(delayMillis, remainingMillis);
       }
     }
-    GroupWriter writer = session.writer();
     if (pacer.claimCommit(now)) {
-      long startNanos = System.nanoTime();
-      if (writer.commitRequests(this::announceFrames)) {
-        pacer.requestCommit();
-      }
-      LogStage.GROUP_COMMIT.recordSince(startNanos);
+      commitRequests(session.writer());
     }
-    if (writer.isSealed()) {
-      session = createSession(repository.getTails(), process, executor);
-      writer.close();
-    }
+    replaceSealedWriter();
     delayMillis = Math.min(delayMillis, pacer.computeDelayMillis(clock.millis()));
     return delayMillis == Long.MAX_VALUE
         ? Optional.empty()
         : Optional.of(Duration.ofMillis(delayMillis));
   }
 
-  /** Returns once the listeners have the frames of every commit that began before this call. */
-  public synchronized void awaitRunningCommit() {
-    // A commit holds this lock until its listeners have returned.
+  private void commitRequests(GroupWriter writer) throws IOException {
+    long startNanos = System.nanoTime();
+    Optional<GroupBatch> batch = writer.startCommit();
+    if (batch.isPresent()) {
+      if (writer.finishCommit(batch.get(), this::announceFrames)) {
+        pacer.requestCommit();
+      }
+      LogStage.GROUP_COMMIT.recordSince(startNanos);
+    }
+  }
+
+  private synchronized void replaceSealedWriter() throws IOException {
+    GroupWriter writer = session.writer();
+    if (writer.isSealed()) {
+      session = createSession();
+      writer.close();
+    }
+  }
+
+  /** See {@link GroupWriter#awaitRunningCommit}. */
+  public void awaitRunningCommit() {
+    session.writer().awaitRunningCommit();
   }
 
   private synchronized void commitAtOnce() {

@@ -13,6 +13,7 @@ import dev.tallow.remote.catalog.RepositoryTails;
 import dev.tallow.remote.receive.FrameReceiver;
 import dev.tallow.server.ServerContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -30,6 +31,11 @@ public final class GroupLogService {
   private static final Duration COMMIT_POLL_INTERVAL = Duration.ofSeconds(1);
 
   private static final Duration MAX_CHECKPOINT_INTERVAL = Duration.ofSeconds(20);
+
+  /** A frame that misses a commit has its pack written while that commit still runs. */
+  private static final List<String> COMMIT_JOBS = List.of("group-commit", "group-commit-overlap");
+
+  private static final int PACK_THREAD_COUNT = 12;
   private static final int CATALOG_THREAD_COUNT = 32;
   private static final int FOLD_THREAD_COUNT = 16;
   private static final int LOG_THREAD_COUNT = 4;
@@ -44,14 +50,11 @@ public final class GroupLogService {
             context.ownership().getSelf(),
             context.ownership()::owns,
             context.clock(),
-            tasks.newExecutor("tail-attachment", CATALOG_THREAD_COUNT));
-    CompletableFuture<Job> commits = new CompletableFuture<>();
-    commits.complete(
-        tasks.repeat(
-            "group-commit",
-            () -> COMMIT_POLL_INTERVAL,
-            () -> receiver.commitIfDue().ifPresent(commits.join()::wakeAfter)));
-    receiver.setWakeUp(commits.join()::wake);
+            tasks.newExecutor("tail-attachment", CATALOG_THREAD_COUNT),
+            tasks.newExecutor("pack-write", PACK_THREAD_COUNT));
+    List<Job> commitJobs =
+        COMMIT_JOBS.stream().map(name -> startCommitJob(tasks, name, receiver)).toList();
+    receiver.setWakeUp(() -> commitJobs.forEach(Job::wake));
 
     RepositoryTails tails = repository.getTails();
     GroupMaintenance maintenance =
@@ -89,6 +92,16 @@ public final class GroupLogService {
         () -> maintenance.refreshOwnedLogs().stream().map(LogName::new).toList(),
         log -> collector.collectLog(log.name()));
     return receiver;
+  }
+
+  private static Job startCommitJob(TaskRunner tasks, String name, FrameReceiver receiver) {
+    CompletableFuture<Job> job = new CompletableFuture<>();
+    job.complete(
+        tasks.repeat(
+            name,
+            () -> COMMIT_POLL_INTERVAL,
+            () -> receiver.commitIfDue().ifPresent(job.join()::wakeAfter)));
+    return job.join();
   }
 
   /** A job reports the stall of a key that is a string as that of a namespace. */

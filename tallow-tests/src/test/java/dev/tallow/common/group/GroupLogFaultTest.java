@@ -156,9 +156,6 @@ class GroupLogFaultTest extends GroupLogFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a writer makes one commit at a time",
-      withExceptions = AssertionError.class)
   void packWriteThatHangsDoesNotDelayAnotherTenantsFrame() throws Exception {
     FutureTask<FrameReceipt> commit =
         new FutureTask<>(() -> first.commitFrame(BETA, createFrame(BETA, 10)));

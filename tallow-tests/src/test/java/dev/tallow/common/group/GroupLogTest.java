@@ -29,7 +29,7 @@ class GroupLogTest extends GroupLogFixture {
 
     assertThat(first.calls)
         .filteredOn(call -> !call.startsWith("read"))
-        .containsExactly("createUnique", "create", "create", "list");
+        .containsExactly("createUnique", "createUnique", "create", "list");
   }
 
   @Test

@@ -30,6 +30,7 @@ class GroupLogSimulationTest {
               "move",
               "fenced writer",
               "lost race",
+              "overtaking commit",
               "receipt WRONG_TERM",
               "gap OPERATOR",
               "erasure",

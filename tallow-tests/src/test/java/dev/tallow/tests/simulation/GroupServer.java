@@ -5,6 +5,7 @@ import dev.tallow.common.group.AttachmentChange;
 import dev.tallow.common.group.Attachments;
 import dev.tallow.common.group.FoldScheduler;
 import dev.tallow.common.group.FrameReceipt;
+import dev.tallow.common.group.GroupBatch;
 import dev.tallow.common.group.GroupCollector;
 import dev.tallow.common.group.GroupLogs;
 import dev.tallow.common.group.GroupMaintenance;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -44,8 +46,11 @@ final class GroupServer {
   private final TailFolder folder;
   private final GroupMaintenance maintenance;
   private final Set<TenantId> detachedTenants = new TreeSet<>();
+  private final List<RunningCommit> runningCommits = new ArrayList<>();
   private GroupWriter writer;
   private TailAttacher attacher;
+
+  private record RunningCommit(GroupWriter writer, GroupBatch batch) {}
 
   GroupServer(GroupLogSimulation simulation, SimulatedProcess process) {
     this.simulation = simulation;
@@ -124,11 +129,21 @@ final class GroupServer {
     return writer.submitFrame(tenant, frame);
   }
 
+  /** While faults are injected, commits overlap, and end in any order. */
   private void commitFrames() throws IOException {
-    writer.commitRequests(
-        frames ->
-            frames.forEach(
-                (tenant, frame) -> simulation.getTenant(tenant).confirmedFrames.add(frame)));
+    GroupWriter current = writer;
+    current.startCommit().ifPresent(batch -> runningCommits.add(new RunningCommit(current, batch)));
+    while (!runningCommits.isEmpty()
+        && !(scheduler.injectsFaults() && scheduler.drawBoolean(0.3))) {
+      int index = scheduler.random.nextInt(runningCommits.size());
+      scheduler.count(index > 0 ? "overtaking commit" : "commit in order");
+      RunningCommit commit = runningCommits.remove(index);
+      commit.writer().finishCommit(commit.batch(), this::recordFrames);
+    }
+  }
+
+  private void recordFrames(Map<TenantId, LogFrame> frames) {
+    frames.forEach((tenant, frame) -> simulation.getTenant(tenant).confirmedFrames.add(frame));
   }
 
   /** Stands for the timeout of a block whose decision has failed. */
