@@ -4,6 +4,8 @@ import com.google.common.collect.Iterables;
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.CachedValue;
+import dev.tallow.common.store.HedgedCalls;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.UnsupportedStoreException;
 import java.io.ByteArrayInputStream;
@@ -22,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.xml.stream.XMLStreamException;
@@ -74,6 +77,7 @@ public final class S3ObjectStore extends StagedObjectStore {
   private final String bucket;
   private final String prefix;
   private final boolean usesConditionalDelete;
+  private final HedgedCalls hedgedCalls = new HedgedCalls();
   private volatile boolean isConditionalDeleteVerified;
 
   @FunctionalInterface
@@ -149,6 +153,20 @@ public final class S3ObjectStore extends StagedObjectStore {
 
   @Override
   public boolean create(String name, byte[] content) throws IOException {
+    AtomicInteger startCount = new AtomicInteger();
+    return callHedgedIf(
+        HedgedCalls.isHedged(name), content.length, () -> putIfAbsent(name, content, startCount));
+  }
+
+  /** The requests of a group commit are hedged, because all tenants of a server wait for them. */
+  private <T> T callHedgedIf(boolean isHedged, int byteCount, CachedValue.Loader<T> call)
+      throws IOException {
+    return isHedged ? hedgedCalls.callWithRepetitions(byteCount, call::load) : call.load();
+  }
+
+  private boolean putIfAbsent(String name, byte[] content, AtomicInteger startCount)
+      throws IOException {
+    startCount.incrementAndGet();
     return send(
         name,
         () -> {
@@ -159,8 +177,8 @@ public final class S3ObjectStore extends StagedObjectStore {
             return true;
           } catch (S3Exception e) {
             if (e.statusCode() == PRECONDITION_FAILED) {
-              // After a retry, the object that exists may be the one that the first attempt wrote.
-              return Objects.requireNonNullElse(e.numAttempts(), 1) > 1
+              // After a retry or a hedge, the object may be the one that another attempt wrote.
+              return (Objects.requireNonNullElse(e.numAttempts(), 1) > 1 || startCount.get() > 1)
                   && Arrays.equals(getContent(name, null, null), content);
             }
             throw e;
@@ -191,7 +209,7 @@ public final class S3ObjectStore extends StagedObjectStore {
 
   @Override
   public byte[] read(String name) throws IOException {
-    return readVersion(name, null);
+    return callHedgedIf(name.endsWith(".commit"), 0, () -> readVersion(name, null));
   }
 
   /** A null {@code versionId} stands for the current version. */
@@ -235,7 +253,10 @@ public final class S3ObjectStore extends StagedObjectStore {
 
   @Override
   public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
-    return readVersionUpTo(name, null, offset, maxLength);
+    return callHedgedIf(
+        maxLength == 0 && HedgedCalls.isHedged(name),
+        0,
+        () -> readVersionUpTo(name, null, offset, maxLength));
   }
 
   byte[] readVersionUpTo(String name, @Nullable String versionId, long offset, int maxLength)
@@ -257,6 +278,10 @@ public final class S3ObjectStore extends StagedObjectStore {
 
   @Override
   protected List<Entry> listUnsorted(String directory) throws IOException {
+    return callHedgedIf(directory.startsWith("groups/"), 0, () -> listChildren(directory));
+  }
+
+  private List<Entry> listChildren(String directory) throws IOException {
     String keyPrefix = toKeyPrefix(directory);
     return send(
         directory,

@@ -64,11 +64,29 @@ public final class HedgedCalls {
 
   private record Started<T>(Attempt<T> attempt, Future<?> future, boolean isHedge) {}
 
-  private record Outcome<T>(Attempt<T> winner, T result) {}
+  private record Outcome<T>(int winnerIndex, T result) {}
 
   /** Whether the live log waits for the object {@code name}: a pack, or part of a commit log. */
   public static boolean isHedged(String name) {
     return HEDGED_NAME.matcher(name).find();
+  }
+
+  /** As {@link #call}, for a call that is simply made again while it is stalled. */
+  public <T> T callWithRepetitions(int byteCount, Attempt<T> attempt) throws IOException {
+    return call(
+        byteCount,
+        attempt,
+        new HedgeFactory<>() {
+          @Override
+          public Optional<Attempt<T>> createEarlyHedge() {
+            return Optional.empty();
+          }
+
+          @Override
+          public Optional<Attempt<T>> createStallHedge(int index) {
+            return Optional.of(attempt);
+          }
+        });
   }
 
   /** Fails when {@code first} fails before a hedge has succeeded. A hedge's failure is ignored. */
@@ -108,10 +126,11 @@ public final class HedgedCalls {
       if (isHedge && !hedgePermits.tryAcquire()) {
         return;
       }
+      int index = attempts.size();
       Runnable work =
           () -> {
             try {
-              outcome.complete(new Outcome<>(attempt, attempt.call()));
+              outcome.complete(new Outcome<>(index, attempt.call()));
             } catch (Exception | Error e) {
               if (isHedge) {
                 LOG.debug("a hedge failed", e);
@@ -130,8 +149,9 @@ public final class HedgedCalls {
     }
 
     void endAttempts(boolean succeeded) {
-      for (Started<T> started : attempts) {
-        if (succeeded && started.attempt().equals(outcome.join().winner())) {
+      for (int index = 0; index < attempts.size(); index++) {
+        Started<T> started = attempts.get(index);
+        if (succeeded && index == outcome.join().winnerIndex()) {
           releasePermit(started);
         } else {
           EXECUTOR.execute(() -> discardAttempt(started, succeeded));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
@@ -17,14 +18,17 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,6 +40,7 @@ class S3FaultTest {
 
   @TempDir private Path directory;
   private final List<Headers> requests = new CopyOnWriteArrayList<>();
+  private final CountDownLatch testEnded = new CountDownLatch(1);
   private HttpServer server;
 
   /** Opens a store whose server gives {@code responses} in order, and then repeats the last. */
@@ -51,6 +56,7 @@ class S3FaultTest {
             responses[Math.min(requests.size(), responses.length) - 1].handle(exchange);
           }
         });
+    server.setExecutor(task -> new Thread(task).start());
     server.start();
     return connectStore(server.getAddress().getPort());
   }
@@ -74,9 +80,30 @@ class S3FaultTest {
 
   @AfterEach
   void stopServer() {
+    testEnded.countDown();
     if (server != null) {
       server.stop(0);
     }
+  }
+
+  /** The SDK would repeat each hung request after 30 s. */
+  @Test
+  @Timeout(25)
+  void hungRequestsOfAGroupCommitAreHedged() throws IOException {
+    HttpHandler hang = exchange -> Uninterruptibles.awaitUninterruptibly(testEnded);
+    HttpHandler content = sendBody(200, CONTENT);
+    HttpHandler exists = sendBody(412, "<Error><Code>PreconditionFailed</Code></Error>");
+    HttpHandler listing =
+        sendBody(200, "<ListBucketResult><IsTruncated>false</IsTruncated></ListBucketResult>");
+    ObjectStore store =
+        openStore(hang, exists, content, hang, listing, hang, content, hang, content);
+    byte[] bytes = CONTENT.getBytes(StandardCharsets.UTF_8);
+
+    // The hung request has stored the pack, so its hedge finds the name taken.
+    assertThat(store.create("group-packs/log/shared-0-1", bytes)).isTrue();
+    assertThat(store.list("groups/log")).isEmpty();
+    assertThat(store.read("groups/log/0000000000000001.commit")).isEqualTo(bytes);
+    assertThat(store.readUpTo("group-packs/log/shared-0-1", 0, 0)).isEmpty();
   }
 
   private static HttpHandler sendBody(int status, String body) {
