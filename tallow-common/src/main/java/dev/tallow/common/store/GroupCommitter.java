@@ -18,11 +18,24 @@ import org.jspecify.annotations.Nullable;
 public final class GroupCommitter<S, C> {
   private final CommitLog<S, C> log;
   private final CommitLog.StateMachine<S, C> machine;
+  private final Scheduler<S> scheduler;
   private final BlockingQueue<Request> waiting = new LinkedBlockingQueue<>();
 
+  /** Runs each commit, and may delay it. Decisions that arrive meanwhile share that commit. */
+  @FunctionalInterface
+  public interface Scheduler<S> {
+    S runCommit(CachedValue.Loader<S> commit) throws IOException;
+  }
+
   public GroupCommitter(CommitLog<S, C> log, CommitLog.StateMachine<S, C> machine) {
+    this(log, machine, CachedValue.Loader::load);
+  }
+
+  public GroupCommitter(
+      CommitLog<S, C> log, CommitLog.StateMachine<S, C> machine, Scheduler<S> scheduler) {
     this.log = log;
     this.machine = machine;
+    this.scheduler = scheduler;
   }
 
   /** Decides on a state that is read after this call begins, and returns the committed state. */
@@ -33,13 +46,17 @@ public final class GroupCommitter<S, C> {
       if (request.result != null) {
         return request.result;
       }
-      Set<Request> group = new LinkedHashSet<>();
-      waiting.drainTo(group);
-      group.add(request);
-      S state = log.commit(current -> decideInOrder(current, group)).state();
-      group.forEach(member -> member.result = state);
-      return state;
+      return scheduler.runCommit(() -> commitGroup(request));
     }
+  }
+
+  private S commitGroup(Request request) throws IOException {
+    Set<Request> group = new LinkedHashSet<>();
+    waiting.drainTo(group);
+    group.add(request);
+    S state = log.commit(current -> decideInOrder(current, group)).state();
+    group.forEach(member -> member.result = state);
+    return state;
   }
 
   private List<C> decideInOrder(S initial, Set<Request> group) {

@@ -53,7 +53,14 @@ final class ChunkCommitter {
     settings = context.settings();
     clock = context.clock();
     this.log = log;
-    committer = new GroupCommitter<>(log, FullMachine.INSTANCE);
+    committer =
+        new GroupCommitter<>(
+            log,
+            FullMachine.INSTANCE,
+            commit ->
+                FullDispatcher.isDistributed(log.getCached().state(), settings.get())
+                    ? context.commitQueue().runInOrder(directory, commit)
+                    : commit.load());
   }
 
   /** Whether the range has chunks of {@code keys}; refuses if it cannot get them next. */

@@ -1,6 +1,7 @@
 package dev.tallow.remote.full;
 
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.CommitQueue;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.remote.catalog.Backup;
@@ -14,6 +15,7 @@ import java.util.function.Supplier;
  *
  * @param ownership over the servers
  * @param executor reads the indexes of log parts
+ * @param commitQueue orders the servers' commits of chunks
  */
 record FullContext(
     Storage storage,
@@ -22,7 +24,8 @@ record FullContext(
     Ownership ownership,
     Supplier<Settings> settings,
     InstantSource clock,
-    Executor executor) {
+    Executor executor,
+    CommitQueue commitQueue) {
   String getDirectory() {
     return catalog.getFullDirectory(backup.id());
   }

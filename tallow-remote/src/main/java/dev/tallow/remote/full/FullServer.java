@@ -12,6 +12,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.CommitQueue;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.remote.catalog.Backup;
@@ -49,13 +50,17 @@ public final class FullServer implements FullRemote {
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final Executor executor;
+  private final CommitQueue commitQueue;
   private final ChunkReceiver receiver;
   private final Map<FullId, FullCoordinator> running = new ConcurrentHashMap<>();
 
   /** When an agent last reported that each tenant's full cannot proceed. */
   private final Map<String, Long> blockedTimes = new ConcurrentHashMap<>();
 
-  /** {@code executor} reads the indexes of log parts. */
+  /**
+   * @param executor reads the indexes of log parts
+   * @param commitQueue orders the servers' commits of chunks
+   */
   public FullServer(
       Site site,
       Storage storage,
@@ -63,7 +68,9 @@ public final class FullServer implements FullRemote {
       Ownership ownership,
       Supplier<Settings> settings,
       InstantSource clock,
-      Executor executor) {
+      Executor executor,
+      CommitQueue commitQueue) {
+    this.commitQueue = commitQueue;
     this.site = site;
     this.executor = executor;
     this.storage = storage;
@@ -246,7 +253,14 @@ public final class FullServer implements FullRemote {
         id ->
             new FullCoordinator(
                 new FullContext(
-                    storage, tenantCatalog, backup, ownership, settings, clock, executor)));
+                    storage,
+                    tenantCatalog,
+                    backup,
+                    ownership,
+                    settings,
+                    clock,
+                    executor,
+                    commitQueue)));
   }
 
   private void close(FullCoordinator full) throws IOException {

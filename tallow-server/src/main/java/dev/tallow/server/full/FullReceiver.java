@@ -2,6 +2,7 @@ package dev.tallow.server.full;
 
 import dev.tallow.common.link.SealRequests;
 import dev.tallow.common.primary.Site;
+import dev.tallow.common.store.CommitQueue;
 import dev.tallow.remote.full.FullServer;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.RpcMethod;
@@ -17,6 +18,9 @@ public final class FullReceiver {
   private static final int THREAD_COUNT = 8;
   private static final int INDEX_THREAD_COUNT = 16;
 
+  /** How long a server's commit of chunks may delay those of the others. */
+  private static final Duration COMMIT_TIMEOUT = Duration.ofSeconds(2);
+
   private FullReceiver() {}
 
   public static void start(
@@ -29,7 +33,9 @@ public final class FullReceiver {
             context.ownership(),
             context.settings(),
             context.clock(),
-            context.tasks().newExecutor("full-index", INDEX_THREAD_COUNT));
+            context.tasks().newExecutor("full-index", INDEX_THREAD_COUNT),
+            new CommitQueue(
+                context.storage().notifications(), context.ownership().getSelf(), COMMIT_TIMEOUT));
     handlers.register(FullMethods.POLL, (poll, payload) -> server.poll(poll).get(0));
     handlers.register(FullMethods.SEND_CHUNK, server::sendChunk);
     handlers.register(

@@ -17,6 +17,7 @@ import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.storage.Storages;
+import dev.tallow.common.store.CommitQueue;
 import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.RunFormat;
 import dev.tallow.common.store.Storage;
@@ -44,6 +45,7 @@ import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -256,7 +258,8 @@ final class FullSimulation implements CaptureClock {
             new ServerOwnership(name),
             () -> settings,
             clock,
-            Runnable::run));
+            Runnable::run,
+            new CommitQueue(repositoryStorage.notifications(), name, Duration.ZERO)));
   }
 
   private void restartAgent() {

@@ -8,6 +8,7 @@ import dev.tallow.common.group.GroupMaintenance;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
+import dev.tallow.common.store.CommitQueue;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Task;
 import dev.tallow.common.work.TaskRunner;
@@ -79,7 +80,15 @@ final class SimulatedServer {
     repeatForOwned(1, new NetSegmentProver(storage, repository, process, Runnable::run)::runOnce);
     double maintenanceTicks = simulation.getMaintenanceTicks();
     this.fulls =
-        new FullServer(Site.SOURCE, storage, repository, process, settings, process, Runnable::run);
+        new FullServer(
+            Site.SOURCE,
+            storage,
+            repository,
+            process,
+            settings,
+            process,
+            Runnable::run,
+            new CommitQueue(storage.notifications(), process.getSelf(), Duration.ZERO));
     process.repeat(
         Math.max(1, maintenanceTicks / 15),
         () -> process.runForEach(fulls.listActiveTenants(), fulls::runOnce));
