@@ -5,6 +5,7 @@ import dev.tallow.common.work.TaskRunner;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,8 @@ final class RepositoryMonitor {
       LOG.warn("{}, and leaves its tenants to the other servers until it can", CAUSE);
     }
     boolean isReadable = count < MAX_MISSED_CHECKS;
-    refusalListener.accept(isReadable || membership.getMembers().size() == 1 ? null : CAUSE);
+    boolean isAlone = membership.getMembers().equals(List.of(membership.getSelf()));
+    refusalListener.accept(isReadable || isAlone ? null : CAUSE);
     membership.setJoined(isReadable);
   }
 }

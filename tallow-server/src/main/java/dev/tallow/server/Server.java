@@ -95,6 +95,7 @@ public final class Server {
         daemon, tasks, ClusterBindings.openRepository(settings, site.getConfiguration()));
     Storage plainStorage = store.storage();
     membership.connectNotifications(plainStorage.notifications(), tasks);
+    membership.startSlowdownDetection(tasks);
     BalancedOwnership ownership = new BalancedOwnership(membership, plainStorage);
     Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
     Repository repository = openRepository(storage, site, file);
@@ -146,13 +147,23 @@ public final class Server {
         daemon.register(
             ServerApi.start(
                 context, repository, restores, promotions, sealsBySite, recoveryRoutes));
+    startMonitors(context, membership, link, api);
+  }
+
+  /** Starts the jobs that send the agents to other servers while this one cannot serve them. */
+  private static void startMonitors(
+      ServerContext context, ZooKeeperOwnership membership, LinkServer link, ApiServer api) {
+    SlowServerMonitor slowness =
+        new SlowServerMonitor(
+            membership, context.storage(), context.clock(), link.getListener()::setRefusal);
+    slowness.start(context.tasks());
     new RepositoryMonitor(
             membership,
             cause -> {
-              link.getListener().setRefusal(cause);
+              slowness.setOtherCause(cause);
               api.setHealthFailure(cause);
             })
-        .startProbing(tasks, new WriteProbe(plainStorage.objects(), membership));
+        .startProbing(context.tasks(), new WriteProbe(context.storage().objects(), membership));
   }
 
   private static void startFullRecords(TaskRunner tasks, HBaseSite site, Repository repository)

@@ -39,12 +39,16 @@ public record LinkPresence(long expiresAt, boolean connected) {
     }
   }
 
+  public boolean isConnectedAt(long time) {
+    return connected && expiresAt >= time;
+  }
+
   /** Reads the link's status at the remote site, where it is up only if a server hears an agent. */
   public static LinkStatus readStatus(Storage repository, long now) throws IOException {
     LinkStatus reported = LinkStatus.read(repository, now);
     boolean isConnected =
         LinkStatus.readAdvisory(repository, DIRECTORY, LinkPresence.class).values().stream()
-            .anyMatch(presence -> presence.connected() && presence.expiresAt() >= now);
+            .anyMatch(presence -> presence.isConnectedAt(now));
     return isConnected
         ? reported
         : new LinkStatus(
@@ -52,7 +56,7 @@ public record LinkPresence(long expiresAt, boolean connected) {
   }
 
   /** Reads the stored presences of {@code processes}, expired or not. */
-  static Map<String, LinkPresence> readPresences(Storage storage, List<String> processes)
+  public static Map<String, LinkPresence> readPresences(Storage storage, List<String> processes)
       throws IOException {
     Map<String, LinkPresence> stored =
         LinkStatus.readAdvisory(storage, DIRECTORY, LinkPresence.class);

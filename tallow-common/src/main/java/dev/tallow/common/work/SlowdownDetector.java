@@ -23,6 +23,12 @@ public final class SlowdownDetector {
   /** The others then do the work faster, although each has up to half as much again. */
   private static final double SLOW_RELATIVE_SPEED = 0.6;
 
+  /** A member that loses a third of its CPU time can be late for minutes, by several times. */
+  private static final double PERSISTENT_SLOW_RELATIVE_SPEED = 0.75;
+
+  /** Of twice {@link #RECENT_REPORT_COUNT}. */
+  private static final int MIN_PERSISTENT_LATE_REPORT_COUNT = 8;
+
   private static final double RECOVERED_RELATIVE_SPEED = 0.8;
 
   /** A move delays recovery points by about as much. */
@@ -46,6 +52,7 @@ public final class SlowdownDetector {
       new Backoff(Duration.ofSeconds(10), Duration.ofMinutes(10));
 
   private final Queue<Boolean> recentLateness = EvictingQueue.create(RECENT_REPORT_COUNT);
+  private final Queue<Boolean> extendedLateness = EvictingQueue.create(2 * RECENT_REPORT_COUNT);
   private Set<String> peerNames = Set.of();
   private long peerChangeMillis;
   private MemberReport.@Nullable Slowdown slowdown;
@@ -83,14 +90,18 @@ public final class SlowdownDetector {
     double relativeSpeed = Math.min(cpuRatio, networkRatio);
     Optional<String> lateOperation = describeLateOperation(own, peers.values(), nowMillis);
     recentLateness.add(lateOperation.isPresent());
+    extendedLateness.add(lateOperation.isPresent());
+    boolean isPersistent =
+        Collections.frequency(extendedLateness, true) >= MIN_PERSISTENT_LATE_REPORT_COUNT;
+    double slowSpeed = isPersistent ? PERSISTENT_SLOW_RELATIVE_SPEED : SLOW_RELATIVE_SPEED;
     boolean delaysWork =
         Collections.frequency(recentLateness, true) >= MIN_LATE_REPORT_COUNT
             || own.durationsMillis().getOrDefault(SpeedMeter.PAUSE, 0L) >= MIN_LATE_MILLIS;
     if (slowdown != null) {
       updateRecovery(relativeSpeed, nowMillis);
-    } else if (delaysWork && relativeSpeed < SLOW_RELATIVE_SPEED) {
+    } else if (delaysWork && relativeSpeed < slowSpeed) {
       String cause =
-          cpuRatio < SLOW_RELATIVE_SPEED
+          cpuRatio < slowSpeed
               ? "it ran at %d%% of the others' speed".formatted(Math.round(100 * cpuRatio))
               : "its calls to ZooKeeper took %d ms, the others' %d ms"
                   .formatted(roundTripMillis, Math.round(peerRoundTripMillis));

@@ -48,6 +48,12 @@ class SlowdownDetectorTest {
   }
 
   @Test
+  void memberAtTwoThirdsOfTheSpeedIsSlowOnlyOnceItStaysLate() {
+    assertThat(runHeartbeats(createReport(0.6, 1_200, 2), 3_000)).isNull();
+    assertThat(runHeartbeats(createReport(0.6, 1_200, 2), 1_000).cause()).contains("67%");
+  }
+
+  @Test
   void lateMemberWithASlowNetworkIsSlow() {
     assertThat(runHeartbeats(createReport(0.9, 1_500, 100), 2_000).cause())
         .contains("ZooKeeper took 100 ms, the others' 2 ms");

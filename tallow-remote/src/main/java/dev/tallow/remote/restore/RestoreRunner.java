@@ -149,8 +149,11 @@ public final class RestoreRunner {
   private List<Integer> listShare(String id, RestoreLayout layout) {
     List<String> members = context.ownership().getMembers();
     int memberIndex = members.indexOf(context.ownership().getSelf());
-    return layout.listShare(
-        Math.floorMod((long) memberIndex + id.hashCode(), members.size()), members.size());
+    // A slow server is no member, and the others have all ranges.
+    return memberIndex < 0
+        ? List.of()
+        : layout.listShare(
+            Math.floorMod((long) memberIndex + id.hashCode(), members.size()), members.size());
   }
 
   /** Runs the job's phases until it waits for its key ranges or for a retry, or has ended. */

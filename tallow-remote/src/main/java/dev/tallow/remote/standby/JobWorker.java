@@ -134,8 +134,12 @@ public final class JobWorker {
     List<JobPlan.Share> shares = job.getPlan().shares();
     List<String> servers = context.ownership().getMembers();
     String self = context.ownership().getSelf();
+    if (!servers.contains(self)) {
+      // This server is slow, so the job's owner would take its share for an abandoned one.
+      return null;
+    }
     // Each server starts elsewhere, and gets adjacent shares, which have blocks in common.
-    int firstIndex = Math.max(0, servers.indexOf(self)) * shares.size() / servers.size();
+    int firstIndex = servers.indexOf(self) * shares.size() / servers.size();
     for (int offset = 0;
         offset < shares.size() && current.size() * servers.size() < shares.size();
         offset++) {

@@ -101,6 +101,7 @@ public final class GroupLogService {
             name,
             () -> COMMIT_POLL_INTERVAL,
             () -> receiver.commitIfDue().ifPresent(job.join()::wakeAfter)));
+    job.join().timePasses(tasks.getOperationTimer(), "group commit");
     return job.join();
   }
 

@@ -80,7 +80,9 @@ record Scenario(
     /** There is a third agent, and a few writes suffice for all agents to seal a tenant. */
     SEAL_JOBS,
     /** Agents report their speed, and any number of them may be slow for a while. */
-    SLOW_AGENTS
+    SLOW_AGENTS,
+    /** As {@link #SLOW_AGENTS}, for the servers. */
+    SLOW_SERVERS
   }
 
   /** About a minute of dense faults on a few tenants, then time to recover. */

@@ -79,16 +79,7 @@ final class SimulatedServer {
     repeatForOwned(3, new ChainScheduler(repository, settings)::runOnce);
     repeatForOwned(1, new NetSegmentProver(storage, repository, process, Runnable::run)::runOnce);
     double maintenanceTicks = simulation.getMaintenanceTicks();
-    this.fulls =
-        new FullServer(
-            Site.SOURCE,
-            storage,
-            repository,
-            process,
-            settings,
-            process,
-            Runnable::run,
-            new CommitQueue(storage.notifications(), process.getSelf(), Duration.ZERO));
+    this.fulls = createFullServer(settings);
     process.repeat(
         Math.max(1, maintenanceTicks / 15),
         () -> process.runForEach(fulls.listActiveTenants(), fulls::runOnce));
@@ -160,6 +151,13 @@ final class SimulatedServer {
         isOperated ? new Pager(12, 3, Duration.ZERO) : Pager.DEFAULT);
   }
 
+  /** The simulation has one thread, so no commit can wait for its predecessor in the queue. */
+  private FullServer createFullServer(Supplier<Settings> settings) {
+    CommitQueue queue = new CommitQueue(storage.notifications(), process.getSelf(), Duration.ZERO);
+    return new FullServer(
+        Site.SOURCE, storage, repository, process, settings, process, Runnable::run, queue);
+  }
+
   private Repository openRepository() {
     return new Repository(
         storage,
@@ -182,6 +180,10 @@ final class SimulatedServer {
 
   private void startGroupLog() {
     frames.setWakeUp(() -> process.post(0, this::commitFrames, () -> {}));
+    if (simulation.scheduler.scenario.hasFeature(Scenario.Feature.SLOW_SERVERS)) {
+      process.heartbeats.start();
+      process.repeatTimed("group commit", frames::commitIfDue);
+    }
     RepositoryTails tails = repository.getTails();
     Duration foldInterval =
         Duration.ofMillis(FOLD_TICKS * simulation.scheduler.scenario.tickMillis());

@@ -107,7 +107,12 @@ final class Simulation {
     scheduler.repeat(
         scenario.scaleFaultInterval(5), scheduler::injectsFaults, simulation::injectFault);
     if (scenario.hasFeature(Scenario.Feature.SLOW_AGENTS)) {
-      scheduler.repeat(8, scheduler::injectsFaults, simulation::slowDownAgent);
+      scheduler.repeat(
+          8, scheduler::injectsFaults, () -> simulation.slowDown(simulation.agentProcesses));
+    }
+    if (scenario.hasFeature(Scenario.Feature.SLOW_SERVERS)) {
+      scheduler.repeat(
+          8, scheduler::injectsFaults, () -> simulation.slowDown(simulation.serverProcesses));
     }
     scheduler.repeat(simulation.getMaintenanceTicks(), () -> true, simulation::checkInvariants);
     new SimulatedOperator(simulation).scheduleCommands();
@@ -269,10 +274,10 @@ final class Simulation {
     return List.copyOf(agentProcesses);
   }
 
-  private void slowDownAgent() {
-    if (!agentProcesses.isEmpty() && scheduler.injectsFaults()) {
+  private void slowDown(List<SimulatedProcess> processes) {
+    if (!processes.isEmpty() && scheduler.injectsFaults()) {
       scheduler
-          .drawElement(agentProcesses)
+          .drawElement(processes)
           .heartbeats
           .slowDown(
               scheduler.drawFaultMillis(20),
