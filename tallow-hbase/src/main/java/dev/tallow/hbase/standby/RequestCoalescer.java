@@ -21,8 +21,11 @@ final class RequestCoalescer<I, R> {
   /** This much pays for a request of its own, which then runs beside the others. */
   private static final int FULL_REQUEST_BYTES = 1 << 20;
 
-  /** A request ends with the item that reaches this size. */
-  private static final int MAX_REQUEST_BYTES = 8 << 20;
+  /**
+   * A request ends with the item that reaches this size. For each of its reports to the master, a
+   * RegionServer formats all running requests as text.
+   */
+  private static final int MAX_REQUEST_BYTES = 4 << 20;
 
   private static final int MAX_PARTIAL_REQUEST_COUNT = 2;
 

@@ -67,7 +67,7 @@ class RequestCoalescerTest {
       coalescer.addItem("slow", 1 << 20);
       assertThat(requests.take()).containsExactly("slow");
     }
-    List.of("a", "b", "c").forEach(item -> coalescer.addItem(item, 4 << 20));
+    List.of("a", "b", "c").forEach(item -> coalescer.addItem(item, 2 << 20));
     slowReply.countDown();
 
     assertThat(List.of(requests.take(), requests.take()))

@@ -67,7 +67,13 @@ public final class MarkerRelocation extends ForwardingScanner {
   }
 
   private void endColumn(List<Cell> output) {
-    output.addAll(column.stream().anyMatch(DiscardMarkers::isMarker) ? relocateMarkers() : column);
+    // Most columns have one cell, for which a stream costs a sixth of the flush.
+    if (column.size() == 1 && !DiscardMarkers.isMarker(column.get(0))) {
+      output.add(column.get(0));
+    } else {
+      output.addAll(
+          column.stream().anyMatch(DiscardMarkers::isMarker) ? relocateMarkers() : column);
+    }
     column.clear();
   }
 
