@@ -2,13 +2,13 @@ package dev.tallow.plugin.standby;
 
 import dev.tallow.plugin.source.WalMarkers;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.NotServingRegionException;
@@ -32,10 +32,10 @@ final class WalSync implements WALActionsListener {
   private static final long ERROR_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final byte[] MARKER = Bytes.toBytes("TALLOW::SYNC");
 
-  private final Object syncLock = new Object();
-  private final AtomicLong startedSyncCount = new AtomicLong();
+  private long startedSyncCount;
+  private boolean isSyncing;
 
-  /** The last sync that has succeeded. Guarded by {@link #syncLock}. */
+  /** The number of the last sync that has succeeded. */
   private long lastSyncNumber;
 
   private int sectionCount;
@@ -85,7 +85,7 @@ final class WalSync implements WALActionsListener {
       if (!hasTried) {
         hasTried = true;
         try {
-          syncOrJoin();
+          syncMarker();
           requireNoRoll(startStepCount);
         } catch (IOException e) {
           result = Optional.of(e);
@@ -98,13 +98,14 @@ final class WalSync implements WALActionsListener {
      * A DataNode syncs a file's packets one after the other, so the sections that end during one
      * sync share the next.
      */
-    private void syncOrJoin() throws IOException {
-      long earlierCount = startedSyncCount.get();
-      synchronized (syncLock) {
-        if (lastSyncNumber <= earlierCount) {
-          long number = startedSyncCount.incrementAndGet();
-          syncMarker();
-          lastSyncNumber = number;
+    private void syncOrJoin(HRegion region) throws IOException {
+      if (tryBeginSync()) {
+        boolean isSynced = false;
+        try {
+          WalMarkers.appendForcedMarker(region, MARKER);
+          isSynced = true;
+        } finally {
+          endSync(isSynced);
         }
       }
     }
@@ -118,7 +119,7 @@ final class WalSync implements WALActionsListener {
           continue;
         }
         try {
-          WalMarkers.appendForcedMarker(region, MARKER);
+          syncOrJoin(region);
           return;
         } finally {
           region.closeRegionOperation();
@@ -141,6 +142,33 @@ final class WalSync implements WALActionsListener {
 
   private synchronized void endSection() {
     sectionCount--;
+    notifyAll();
+  }
+
+  /** Returns false once a sync that began after this call has succeeded. */
+  private synchronized boolean tryBeginSync() throws InterruptedIOException {
+    long earlierCount = startedSyncCount;
+    try {
+      while (isSyncing && lastSyncNumber <= earlierCount) {
+        wait();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException("interrupted while waiting for a sync of the WAL");
+    }
+    if (lastSyncNumber > earlierCount) {
+      return false;
+    }
+    isSyncing = true;
+    startedSyncCount++;
+    return true;
+  }
+
+  private synchronized void endSync(boolean isSynced) {
+    isSyncing = false;
+    if (isSynced) {
+      lastSyncNumber = startedSyncCount;
+    }
     notifyAll();
   }
 

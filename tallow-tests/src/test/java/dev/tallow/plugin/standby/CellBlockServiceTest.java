@@ -4,8 +4,10 @@ import static dev.tallow.plugin.standby.CellBlockService.Status.DECLINED;
 import static dev.tallow.plugin.standby.CellBlockService.Status.FAILED;
 import static dev.tallow.plugin.standby.CellBlockService.Status.WRITTEN;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.store.IoFutures;
@@ -14,15 +16,20 @@ import dev.tallow.tests.plugin.LocalRegions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.apache.hadoop.hbase.ArrayBackedTag;
 import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.TagUtil;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Mutation;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.Scan;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
@@ -30,10 +37,14 @@ import org.apache.hadoop.hbase.coprocessor.RegionObserver;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.MiniBatchOperationInProgress;
 import org.apache.hadoop.hbase.regionserver.RegionScanner;
+import org.apache.hadoop.hbase.regionserver.wal.WALActionsListener;
 import org.apache.hadoop.hbase.util.Bytes;
+import org.apache.hadoop.hbase.wal.WALEdit;
+import org.apache.hadoop.hbase.wal.WALKey;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Writes blocks to a real region. */
@@ -115,6 +126,46 @@ class CellBlockServiceTest {
 
     assertThat(sendRequest()).containsExactly(WRITTEN);
     roll.get();
+  }
+
+  @Test
+  @Timeout(300)
+  void sectionsThatEndDuringASyncShareTheNext() throws Exception {
+    AtomicInteger markerCount = new AtomicInteger();
+    CountDownLatch firstSyncEnd = new CountDownLatch(1);
+    resources.register(firstSyncEnd::countDown);
+    region
+        .getWAL()
+        .registerWALActionsListener(
+            new WALActionsListener() {
+              @Override
+              public void visitLogEntryBeforeWrite(RegionInfo info, WALKey key, WALEdit edit) {
+                markerCount.incrementAndGet();
+                Uninterruptibles.awaitUninterruptibly(firstSyncEnd);
+              }
+            });
+    WalSync.Registry syncs = new WalSync.Registry();
+    List<FutureTask<Optional<IOException>>> results = new ArrayList<>();
+    for (int index = 0; index < 3; index++) {
+      WalSync.Section section = syncs.beginSection(region.getWAL());
+      resources.register(section::close);
+      section.addRegion(region);
+      results.add(new FutureTask<>(section::trySync));
+      Thread thread = new Thread(results.get(index));
+      thread.start();
+      boolean isFirst = index == 0;
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> isFirst ? markerCount.get() == 1 : thread.getState() == Thread.State.WAITING);
+    }
+
+    firstSyncEnd.countDown();
+
+    for (FutureTask<Optional<IOException>> result : results) {
+      assertThat(result.get()).isEmpty();
+    }
+    assertThat(markerCount).hasValue(2);
   }
 
   private static Cell createCell(String row, String family, CellType type, byte[] tags) {
