@@ -11,8 +11,8 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * A group as one member last read it from ZooKeeper. Its own slowdown counts only once it has read
- * that too, so it never leaves work that the others do not take.
+ * A group as one member last read it from ZooKeeper. Its own slowdown counts only once ZooKeeper
+ * has stored that, so it never leaves work that the others do not take.
  *
  * @param members those that own work; never empty
  * @param slowdowns by name, of those whose work has moved for that reason

@@ -122,6 +122,8 @@ final class ZooKeeperNotifications implements Notifications.Transport {
         Stopwatch roundTrip = Stopwatch.createStarted();
         client.setData().forPath(path, data.getBytes(StandardCharsets.UTF_8));
         reports.recordRoundTrip(roundTrip.elapsed().toMillis());
+        // A slow member reads its own node late, and would compete with its successors until then.
+        reports.recordReport(path, report);
       }
     } catch (InterruptedException e) {
       throw e;
@@ -206,10 +208,13 @@ final class ZooKeeperNotifications implements Notifications.Transport {
         data == null ? List.of() : new String(data, StandardCharsets.UTF_8).lines().toList();
     List<String> header = Splitter.on(' ').splitToList(lines.isEmpty() ? "" : lines.get(0));
     Long count = Longs.tryParse(header.get(0));
-    reports.recordReport(path, header.size() > 1 ? header.get(1) : "");
+    boolean isOwnPath = path.equals(node.get().getActualPath());
+    if (!isOwnPath && header.size() > 1) {
+      reports.recordReport(path, header.get(1));
+    }
     Long previousCount =
         count == null ? receivedCounts.remove(path) : receivedCounts.put(path, count);
-    if (count != null && !path.equals(node.get().getActualPath())) {
+    if (count != null && !isOwnPath) {
       long newCount = count - Objects.requireNonNullElse(previousCount, 0L);
       if (newCount < 0 || newCount >= lines.size()) {
         notifications.invalidateAll();
