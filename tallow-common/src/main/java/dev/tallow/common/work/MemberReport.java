@@ -18,10 +18,10 @@ public record MemberReport(
   private static final int MEMBERS_PER_SLOW_MEMBER = 3;
 
   /**
-   * Why a member is slow. It is fixed when the slowdown begins, so that its rank is stable.
+   * Why a member is slow.
    *
    * @param since by that member's clock
-   * @param relativeSpeed over the other members' median
+   * @param relativeSpeed over the other members' median; it follows only large changes
    */
   public record Slowdown(long since, double relativeSpeed, String cause) {}
 

@@ -31,6 +31,15 @@ public final class SlowdownDetector {
 
   private static final double RECOVERED_RELATIVE_SPEED = 0.8;
 
+  /** After a pause of all members, each first compares itself with reports from before it. */
+  private static final long RETRACTION_MILLIS = 3_000;
+
+  /** A member that really was slow cannot average this within {@link #RETRACTION_MILLIS}. */
+  private static final double RETRACTION_RELATIVE_SPEED = 0.9;
+
+  /** A smaller change keeps a slowdown's rank, so that equally slow members do not alternate. */
+  private static final double MIN_RANK_CHANGE = 0.2;
+
   /** A move delays recovery points by about as much. */
   private static final long MIN_LATE_MILLIS = 1_000;
 
@@ -57,6 +66,8 @@ public final class SlowdownDetector {
   private long peerChangeMillis;
   private MemberReport.@Nullable Slowdown slowdown;
   private int slowdownCount;
+  private boolean beganWithPause;
+  private long startMillis;
   private long lastSlowMillis;
   private long returnMillis;
 
@@ -94,17 +105,18 @@ public final class SlowdownDetector {
     boolean isPersistent =
         Collections.frequency(extendedLateness, true) >= MIN_PERSISTENT_LATE_REPORT_COUNT;
     double slowSpeed = isPersistent ? PERSISTENT_SLOW_RELATIVE_SPEED : SLOW_RELATIVE_SPEED;
+    boolean wasPaused = own.durationsMillis().getOrDefault(SpeedMeter.PAUSE, 0L) >= MIN_LATE_MILLIS;
     boolean delaysWork =
-        Collections.frequency(recentLateness, true) >= MIN_LATE_REPORT_COUNT
-            || own.durationsMillis().getOrDefault(SpeedMeter.PAUSE, 0L) >= MIN_LATE_MILLIS;
+        Collections.frequency(recentLateness, true) >= MIN_LATE_REPORT_COUNT || wasPaused;
     if (slowdown != null) {
-      updateRecovery(relativeSpeed, nowMillis);
+      updateRecovery(slowdown, relativeSpeed, cpuRatio, nowMillis);
     } else if (delaysWork && relativeSpeed < slowSpeed) {
       String cause =
           cpuRatio < slowSpeed
               ? "it ran at %d%% of the others' speed".formatted(Math.round(100 * cpuRatio))
               : "its calls to ZooKeeper took %d ms, the others' %d ms"
                   .formatted(roundTripMillis, Math.round(peerRoundTripMillis));
+      beganWithPause = wasPaused;
       lateOperation
           .map(late -> new MemberReport.Slowdown(time, relativeSpeed, late + ", and " + cause))
           .ifPresent(found -> startSlowdown(found, nowMillis));
@@ -116,14 +128,26 @@ public final class SlowdownDetector {
     long memoryMillis = SETTLING_MILLIS + 4 * RETURN_DELAY.getDelay(slowdownCount).toMillis();
     boolean isRepeated = slowdownCount > 0 && nowMillis - returnMillis < memoryMillis;
     slowdownCount = isRepeated ? slowdownCount + 1 : 1;
+    startMillis = nowMillis;
     lastSlowMillis = nowMillis;
     slowdown = found;
   }
 
-  private void updateRecovery(double relativeSpeed, long nowMillis) {
+  private void updateRecovery(
+      MemberReport.Slowdown current, double relativeSpeed, double cpuRatio, long nowMillis) {
+    if (Math.abs(relativeSpeed - current.relativeSpeed()) >= MIN_RANK_CHANGE) {
+      slowdown = new MemberReport.Slowdown(current.since(), relativeSpeed, current.cause());
+    }
+    boolean wasMistaken =
+        beganWithPause
+            && nowMillis - startMillis <= RETRACTION_MILLIS
+            && relativeSpeed >= RETRACTION_RELATIVE_SPEED;
+    boolean peersAreSlow = cpuRatio * SLOW_RELATIVE_SPEED > 1;
     if (relativeSpeed < RECOVERED_RELATIVE_SPEED) {
       lastSlowMillis = nowMillis;
-    } else if (nowMillis - lastSlowMillis >= RETURN_DELAY.getDelay(slowdownCount).toMillis()) {
+    } else if (wasMistaken
+        || peersAreSlow
+        || nowMillis - lastSlowMillis >= RETURN_DELAY.getDelay(slowdownCount).toMillis()) {
       returnMillis = nowMillis;
       slowdown = null;
     }

@@ -104,6 +104,33 @@ class SlowdownDetectorTest {
   }
 
   @Test
+  void pauseOfAllMembersEndsWithTheOthersNextReports() {
+    var paused = new SpeedMeter.Measurement(0.01, Map.of(SpeedMeter.PAUSE, 45_000L));
+    runHeartbeats(new MemberReport(paused, 2, null), HEARTBEAT_MILLIS);
+    setPeers(createReport(0.12, 300, 2));
+    assertThat(runHeartbeats(createReport(0.12, 300, 2), HEARTBEAT_MILLIS)).isNull();
+  }
+
+  @Test
+  void recoveredMemberKeepsNoSlowerOneFromLeaving() {
+    runHeartbeats(createReport(0.1, 1_500, 2), 2_000);
+    MemberReport.Slowdown recovered = runHeartbeats(createReport(0.9, 0, 2), 5_000);
+    SpeedMeter.Measurement any = new SpeedMeter.Measurement(1, Map.of());
+    Map<String, MemberReport> reports =
+        Map.of(
+            "recovered", new MemberReport(any, 2, recovered),
+            "slow", new MemberReport(any, 2, new MemberReport.Slowdown(0, 0.4, "cause")));
+    assertThat(MemberReport.selectSlowMembers(3, reports)).containsExactly("slow");
+  }
+
+  @Test
+  void recoveredMemberReturnsAtOnceWhenTheOthersAreSlow() {
+    runHeartbeats(createReport(0.3, 1_500, 2), 2_000);
+    setPeers(createReport(0.3, 1_500, 2));
+    assertThat(runHeartbeats(createReport(0.9, 0, 2), HEARTBEAT_MILLIS)).isNull();
+  }
+
+  @Test
   void idleMemberReturnsOnlyOnceItIsFastAgain() {
     runHeartbeats(createReport(0.3, 1_500, 2), 2_000);
     assertThat(runHeartbeats(createReport(0.65, 0, 2), 600_000)).isNotNull();

@@ -159,23 +159,23 @@ class ShardSpaceTest {
   }
 
   @Test
-  void fencedProcessWaitsForTheOtherPassUntilATimeout() throws Exception {
+  void twiceFencedProcessWaitsForTheOtherPassUntilATimeout() throws Exception {
     Settings settings = new Settings(Map.of("log.cap", "40MB"));
     Shards shards = Shards.open(Storages.open(new FileObjectStore(directory)), () -> settings);
     Shard shard = shards.listShards().get(0);
     AtomicLong time = new AtomicLong(ENTRY_COUNT);
     InstantSource clock = () -> Instant.ofEpochMilli(time.get());
-    // During the first pass, another process commits its fence and crashes.
+    // During each of the first two passes, another process commits its fence. It then crashes.
     WalSource source =
         new Backlog() {
           @Override
           public Set<String> listServers() throws IOException {
             ShardState state = shard.getState();
-            if (state.pass() == 1) {
+            if (state.pass() == 1 || state.pass() == 3) {
               shard.commit(
                   state,
                   new ShardChange.Capture(
-                      2,
+                      state.sampleTime() + 1,
                       state.progress(),
                       Map.of(),
                       Map.of(),
@@ -194,7 +194,8 @@ class ShardSpaceTest {
 
     capture.runOnce();
     capture.runOnce();
-    assertThat(shard.getState().pass()).isEqualTo(2);
+    capture.runOnce();
+    assertThat(shard.getState().pass()).isEqualTo(4);
     assertThat(shard.getState().getProgress("tenant").time()).isZero();
 
     time.addAndGet(10_000);
@@ -202,7 +203,7 @@ class ShardSpaceTest {
     assertThat(shard.getState().getProgress("tenant").time()).isPositive();
 
     capture.runOnce();
-    assertThat(shard.getState().pass()).as("3 fences and 2 passes").isEqualTo(5);
+    assertThat(shard.getState().pass()).as("5 fences and 2 passes").isEqualTo(7);
   }
 
   @ParameterizedTest
