@@ -25,6 +25,9 @@ final class FramePlanner {
   /** After a range that was too large, this many must be under half of the limit. */
   private static final int SMALL_RANGE_COUNT = 3;
 
+  /** A longer range, as in a backlog, counts against that half with its bytes in this time. */
+  private static final long LIVE_RANGE_MILLIS = 1500;
+
   /** Folds and the standby take a frame's raw size to be a small multiple of its stored size. */
   private static final int MAX_COMPRESSION_RATIO = 8;
 
@@ -104,6 +107,20 @@ final class FramePlanner {
         maxJoinedBytes);
   }
 
+  /**
+   * Returns the part of {@code queue} from which to plan shipments. The segments after {@code
+   * shippingEnd} wait for those in flight if they can then be one frame. Otherwise a tenant whose
+   * shipments take longer than a pass would always have one in flight, and never send a frame.
+   */
+  List<SpoolState.Queued> omitNextFrame(
+      List<SpoolState.Queued> queue, long shippingEnd, long maxJoinedBytes) {
+    List<SpoolState.Queued> started =
+        queue.stream().takeWhile(queued -> queued.segment().from() < shippingEnd).toList();
+    List<SpoolState.Queued> rest = queue.subList(started.size(), queue.size());
+    Shipment frame = started.isEmpty() ? null : findFrame(rest, maxJoinedBytes);
+    return frame != null && frame.segments().size() == rest.size() ? started : queue;
+  }
+
   boolean hasFrameInFlight() {
     return inFlightCount > 0;
   }
@@ -168,8 +185,12 @@ final class FramePlanner {
     if (shipment.segments().isEmpty()) {
       return;
     }
-    long byteCount = weighSegment(shipment.segments().get(shipment.segments().size() - 1));
-    boolean isLarge = byteCount > (requiredShipmentCount > 0 ? MAX_PART_BYTES / 2 : MAX_PART_BYTES);
+    Segment last = shipment.segments().get(shipment.segments().size() - 1);
+    long byteCount = weighSegment(last);
+    long liveBytes =
+        byteCount * LIVE_RANGE_MILLIS / Math.max(LIVE_RANGE_MILLIS, last.to() - last.from());
+    boolean isLarge =
+        byteCount > MAX_PART_BYTES || (requiredShipmentCount > 0 && liveBytes > MAX_PART_BYTES / 2);
     requiredShipmentCount = Math.max(requiredShipmentCount - 1, isLarge ? SMALL_RANGE_COUNT : 0);
   }
 }

@@ -265,6 +265,8 @@ final class TenantShipper {
     }
     boolean isSuccessor = framePlanner.hasFrameInFlight();
     Shipment frame = findFrame(queue);
+    queue =
+        framePlanner.omitNextFrame(queue, planner.findShippingEnd(queue), priorities.getLinkRate());
     Shipment shipment = frame != null || isSuccessor ? frame : planner.findNext(queue);
     if (shipment == null || !(mayUpload || shipment.uploads().isEmpty())) {
       return null;

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * monitor, once the queue has been read.
  *
  * <pre>
- * sealed   -> buffered   the queue is empty, the link is up, and the segment fits in memory
+ * sealed   -> buffered   the tenant is caught up, the link is up, and the segment fits in memory
  * sealed   -> queued     otherwise, and for a gap or the drop of the namespace
  * buffered -> confirmed  the remote site has it; the next {@link Watermark} records that
  * buffered -> queued     it is overdue, or a later segment must be queued
@@ -135,9 +135,14 @@ final class BufferedQueue implements TenantSpool {
     queue.registerWithGap(incarnation, gap, time, namespaceDropped);
   }
 
+  /**
+   * The end of a backlog counts once all of it is on its way. A busy tenant stores its next segment
+   * every few seconds, so its queue may otherwise never be empty.
+   */
   private boolean isCaughtUp() throws IOException {
     SpoolState stored = queue.getRecent();
-    return stored.queue().isEmpty()
+    return stored.queue().size() < BufferedSpool.MAX_LIVE_SEGMENT_COUNT
+        && stored.queue().stream().allMatch(queued -> queue.isShipping(queued.segment()))
         && stored.mode() == SpoolState.Mode.ACTIVE
         && !stored.isDiscarding();
   }

@@ -46,6 +46,7 @@ class FrameShippingTest {
   private final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
   private final RecordingTransport transport = new RecordingTransport();
   private Settings settings = createSettings("800Mbps");
+  private CappedSpool storedSpool;
   private BufferedSpool spool;
   private Shipper shipper;
 
@@ -59,7 +60,8 @@ class FrameShippingTest {
   void startAgent(@TempDir Path directory) {
     Supplier<Settings> current = () -> settings;
     Storage storage = Storages.open(new FileObjectStore(directory));
-    spool = new BufferedSpool(new CappedSpool(storage, current, clock), current, clock);
+    storedSpool = new CappedSpool(storage, current, clock);
+    spool = new BufferedSpool(storedSpool, current, clock);
     shipper =
         new Shipper(
             spool,
@@ -329,6 +331,90 @@ class FrameShippingTest {
 
     sealSegment(queue, 13 << 20);
     shipper.runOnce();
+
+    assertThat(transport.frameRequests).hasSize(1);
+  }
+
+  /** Stores one segment for each of {@code byteCounts} during an outage, each 3 s long. */
+  private void spoolBacklog(TenantSpool queue, int... byteCounts) throws IOException {
+    transport.up = false;
+    for (int byteCount : byteCounts) {
+      time.addAndGet(3000);
+      sealSegment(queue, byteCount);
+    }
+    transport.up = true;
+  }
+
+  @Test
+  void rangeThatIsSealedDuringAShipmentFollowsItAsAFrame() throws IOException {
+    TenantSpool queue = registerTenants(1).get(0);
+    sendSegment(queue, new Operation.InvalidateTable("t", "test"));
+    Segment next = sendSegment(queue);
+    assertThat(transport.shipments).hasSize(1);
+
+    confirmLastShipment();
+    shipper.runOnce();
+
+    assertThat(getOnlyFrame(0).getTo()).isEqualTo(next.to());
+  }
+
+  @Test
+  void onlyOneFrameOfRangesWaitsForAShipment() throws IOException {
+    TenantSpool queue = registerTenants(1).get(0);
+    sendSegment(queue, new Operation.InvalidateTable("t", "test"));
+    Segment first = sealSegment(queue, 13 << 20);
+    sealSegment(queue, 13 << 20);
+
+    shipper.runOnce();
+
+    assertThat(transport.shipments).hasSize(2);
+    assertThat(transport.shipments.get(1).uploads()).isEqualTo(first.parts());
+  }
+
+  @Test
+  void passesAreSealedInMemoryWhileTheEndOfABacklogIsInFlight() throws IOException {
+    TenantSpool queue = registerTenants(1).get(0);
+    spoolBacklog(queue, 100);
+    assertThat(queue.isFrameDue(time.get() + 750)).isFalse();
+    shipper.runOnce();
+    assertThat(queue.isFrameDue(time.get() + 750)).isTrue();
+
+    Segment next = sendSegment(queue);
+    assertThat(storedSpool.open("t0").refresh().sealedTo()).isEqualTo(next.from());
+    transport.answerFrames(0, FrameReceipt.Status.DURABLE);
+    shipper.runOnce();
+    transport.answerFrames(1, FrameReceipt.Status.DURABLE);
+
+    assertThat(queue.getState().releasedTo()).isEqualTo(next.to());
+    assertThat(storedSpool.open("t0").refresh().queue()).isEmpty();
+  }
+
+  @Test
+  void rangeInMemoryIsStoredBehindABacklogThatIsNotConfirmed() throws IOException {
+    TenantSpool queue = registerTenants(1).get(0);
+    spoolBacklog(queue, 100);
+    shipper.runOnce();
+    Segment next = sendSegment(queue);
+    time.addAndGet(5001);
+    assertThat(spool.listOverdueTenants()).containsExactly("t0");
+
+    spool.flushSegments("t0");
+
+    assertThat(storedSpool.open("t0").refresh().queue())
+        .map(queued -> queued.segment().to())
+        .containsExactly(next.from(), next.to());
+  }
+
+  @Test
+  void longRangesOfABacklogCountAsSmallByTheirRate() throws IOException {
+    TenantSpool queue = registerTenants(1).get(0);
+    for (int byteCount : new int[] {25 << 20, 16 << 20, 16 << 20, 16 << 20}) {
+      spoolBacklog(queue, byteCount);
+      shipper.runOnce();
+      confirmLastShipment();
+    }
+
+    sendSegment(queue);
 
     assertThat(transport.frameRequests).hasSize(1);
   }
