@@ -144,10 +144,6 @@ final class DeliveryWindow {
     return queueing;
   }
 
-  long getBaseRoundTripMillis() {
-    return baseRoundTripMillis;
-  }
-
   long getRate() {
     return rate;
   }

@@ -26,9 +26,14 @@ public final class LinkArbiter {
    */
   private static final double FULL_COST_BESIDE_LOG = 1.07;
 
-  private static final long IN_FLIGHT_SLACK_MILLIS = 15;
+  /** The link time that the bytes in flight may exceed a round trip by before a full slows down. */
+  private static final long FULL_SLACK_MILLIS = 15;
+
+  /** The same for a backlog, which needs a small queue to keep the link full. */
+  private static final long BACKLOG_SLACK_MILLIS = 40;
+
   private static final long IN_FLIGHT_SLACK_BYTES = 512 << 10;
-  private static final double MAX_FULL_SLOWDOWN = 3;
+  private static final double MAX_SLOWDOWN = 3;
 
   /** The same for live log, which then leaves at exactly the rate of 1,500-byte packets. */
   private static final double LIVE_LOG_COST = 1.04;
@@ -75,6 +80,7 @@ public final class LinkArbiter {
   private long refillTime;
   private long fullDeficit;
   private long logGrantTime;
+  private long liveGrantTime;
   private long queueTime;
   private long totalGrantedBytes;
   private List<Long> peerRates = List.of();
@@ -270,27 +276,41 @@ public final class LinkArbiter {
         && hasQueuedRecently(now);
   }
 
+  /** Returns the budget that one byte of {@code bid} takes. */
+  private double computeCost(Bid bid, long now) {
+    if (bid.isLive()) {
+      return hasQueuedRecently(now) ? LIVE_LOG_COST : 1;
+    }
+    if (delaysLog(bid, now)) {
+      return FULL_COST_BESIDE_LOG * computeSlowdown(bid.sender(), FULL_SLACK_MILLIS);
+    }
+    boolean delaysLiveLog =
+        Math.abs(now - liveGrantTime) < LOG_ACTIVITY_MILLIS && hasQueuedRecently(now);
+    return delaysLiveLog ? computeSlowdown(bid.sender(), BACKLOG_SLACK_MILLIS) : 1;
+  }
+
   /**
-   * A full slows down as the bytes in flight exceed what the link carries in a round trip. The
-   * excess waits in the network or in sockets, where log cannot overtake it.
+   * Returns by how much the bytes in flight exceed what the link carries in a round trip. The
+   * excess waits in sockets or in one host's queue, where live log cannot overtake it.
    */
-  private double computeFullCost(Bid bid) {
-    long inFlightBytes = senders.stream().mapToLong(sender -> sender.report.inFlightBytes()).sum();
+  private double computeSlowdown(Sender bidder, long slackMillis) {
+    long inFlightBytes = 0;
+    long roundTripMillis = Long.MAX_VALUE;
+    for (Sender sender : senders) {
+      inFlightBytes += sender.report.inFlightBytes();
+      roundTripMillis = Math.min(roundTripMillis, sender.report.roundTripMillis());
+    }
     long targetBytes =
-        IN_FLIGHT_SLACK_BYTES
-            + bid.sender().report.bandwidth()
-                * (window.getBaseRoundTripMillis() + IN_FLIGHT_SLACK_MILLIS)
-                / 1000;
-    return FULL_COST_BESIDE_LOG
-        * Doubles.constrainToRange((double) inFlightBytes / targetBytes, 1, MAX_FULL_SLOWDOWN);
+        IN_FLIGHT_SLACK_BYTES + bidder.report.bandwidth() * (roundTripMillis + slackMillis) / 1000;
+    return Doubles.constrainToRange((double) inFlightBytes / targetBytes, 1, MAX_SLOWDOWN);
   }
 
   private void grant(Bid bid, long byteCount, long now) {
     bid.sender().grantedBytes[bid.lane().ordinal()] += byteCount;
     logGrantTime = bid.lane() == Lane.LOG ? now : logGrantTime;
+    liveGrantTime = bid.isLive() ? now : liveGrantTime;
     queueTime = window.isQueueing() ? now : queueTime;
-    double logCost = bid.isLive() && hasQueuedRecently(now) ? LIVE_LOG_COST : 1;
-    tokens -= byteCount * (delaysLog(bid, now) ? computeFullCost(bid) : logCost);
+    tokens -= byteCount * computeCost(bid, now);
     totalGrantedBytes += byteCount;
     bid.sender().recentGrants.add(byteCount, now);
     fullDeficit += bid.lane() == Lane.LOG ? byteCount : -byteCount * (FULL_SHARE_DIVISOR - 1);

@@ -22,6 +22,12 @@ final class StripeLimit {
    */
   private static final long INITIAL_BYTES_PER_SECOND = 1_250_000;
 
+  /**
+   * Beyond {@link #MAX_INITIAL_COUNT}, that holds up to this multiple of the pool's own rate. A
+   * backlog gets the whole link between bursts of live log, which is too brief for a probe.
+   */
+  private static final int BURST_RATE_FACTOR = 2;
+
   /** It grows to at most one connection for each 1.25 Mbps. */
   private static final long MIN_BYTES_PER_SECOND = 156_250;
 
@@ -120,8 +126,12 @@ final class StripeLimit {
       previousRate = rate;
       interval = new Interval(now);
     }
+    long busyCount = (long) (BURST_RATE_FACTOR * previousRate / INITIAL_BYTES_PER_SECOND);
     long minimum =
-        Longs.constrainToRange(bandwidth / INITIAL_BYTES_PER_SECOND, MIN_COUNT, MAX_INITIAL_COUNT);
+        Longs.constrainToRange(
+            bandwidth / INITIAL_BYTES_PER_SECOND,
+            MIN_COUNT,
+            Math.max(MAX_INITIAL_COUNT, busyCount));
     long maximum = Longs.constrainToRange(bandwidth / MIN_BYTES_PER_SECOND, MIN_COUNT, MAX_COUNT);
     count = Math.max((double) minimum, Math.min((double) maximum, count));
   }

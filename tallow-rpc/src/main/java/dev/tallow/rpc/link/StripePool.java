@@ -269,7 +269,7 @@ final class StripePool {
         .forEach(this::removeStripe);
     if (stripes.isEmpty()) {
       openStripes(1);
-    } else if (pending.isEmpty()) {
+    } else if (pending.isEmpty() && stripes.stream().anyMatch(Stripe::isIdle)) {
       long idleTime =
           Math.min(oldestCallTime, now - (spareCount <= 0 ? SCARCE_IDLE_MILLIS : IDLE_MILLIS));
       stripes.stream()
