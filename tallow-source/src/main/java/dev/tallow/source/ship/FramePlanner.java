@@ -28,6 +28,8 @@ final class FramePlanner {
   /** A longer range, as in a backlog, counts against that half with its bytes in this time. */
   private static final long LIVE_RANGE_MILLIS = 1500;
 
+  private static final long MAX_OMITTED_AGE_MILLIS = 6000;
+
   /** Folds and the standby take a frame's raw size to be a small multiple of its stored size. */
   private static final int MAX_COMPRESSION_RATIO = 8;
 
@@ -109,15 +111,21 @@ final class FramePlanner {
 
   /**
    * Returns the part of {@code queue} from which to plan shipments. The segments after {@code
-   * shippingEnd} wait for those in flight if they can then be one frame. Otherwise a tenant whose
-   * shipments take longer than a pass would always have one in flight, and never send a frame.
+   * shippingEnd} wait for those in flight if they are recent and can then be one frame. Otherwise a
+   * tenant whose shipments take longer than a pass would always have one in flight, and never send
+   * a frame.
    */
   List<SpoolState.Queued> omitNextFrame(
-      List<SpoolState.Queued> queue, long shippingEnd, long maxJoinedBytes) {
+      List<SpoolState.Queued> queue, long shippingEnd, long maxJoinedBytes, long now) {
     List<SpoolState.Queued> started =
         queue.stream().takeWhile(queued -> queued.segment().from() < shippingEnd).toList();
     List<SpoolState.Queued> rest = queue.subList(started.size(), queue.size());
-    Shipment frame = started.isEmpty() ? null : findFrame(rest, maxJoinedBytes);
+    if (started.isEmpty()
+        || rest.isEmpty()
+        || now - rest.get(0).segment().to() > MAX_OMITTED_AGE_MILLIS) {
+      return queue;
+    }
+    Shipment frame = findFrame(rest, maxJoinedBytes);
     return frame != null && frame.segments().size() == rest.size() ? started : queue;
   }
 

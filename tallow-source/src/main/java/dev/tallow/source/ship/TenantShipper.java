@@ -265,8 +265,9 @@ final class TenantShipper {
     }
     boolean isSuccessor = framePlanner.hasFrameInFlight();
     Shipment frame = findFrame(queue);
+    long shippingEnd = planner.findShippingEnd(queue);
     queue =
-        framePlanner.omitNextFrame(queue, planner.findShippingEnd(queue), priorities.getLinkRate());
+        framePlanner.omitNextFrame(queue, shippingEnd, priorities.getLinkRate(), clock.millis());
     Shipment shipment = frame != null || isSuccessor ? frame : planner.findNext(queue);
     if (shipment == null || !(mayUpload || shipment.uploads().isEmpty())) {
       return null;
