@@ -144,6 +144,10 @@ final class DeliveryWindow {
     return queueing;
   }
 
+  long getBaseRoundTripMillis() {
+    return baseRoundTripMillis;
+  }
+
   long getRate() {
     return rate;
   }

@@ -1,6 +1,5 @@
 package dev.tallow.common.link;
 
-import com.google.common.primitives.Doubles;
 import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -26,20 +25,13 @@ public final class LinkArbiter {
    */
   private static final double FULL_COST_BESIDE_LOG = 1.07;
 
-  /** The link time that the bytes in flight may exceed a round trip by before a full slows down. */
-  private static final long FULL_SLACK_MILLIS = 15;
-
-  /** The same for a backlog, which needs a small queue to keep the link full. */
-  private static final long BACKLOG_SLACK_MILLIS = 40;
-
-  private static final long IN_FLIGHT_SLACK_BYTES = 512 << 10;
-  private static final double MAX_SLOWDOWN = 3;
-
   /** The same for live log, which then leaves at exactly the rate of 1,500-byte packets. */
   private static final double LIVE_LOG_COST = 1.04;
 
   /** An agent whose round trips are delayed for this long has a queue in the network. */
-  private static final long MIN_QUEUE_MILLIS = 180;
+  private static final long MIN_QUEUE_MILLIS = 90;
+
+  private static final long MAX_SHARED_DELAY_MILLIS = 22;
 
   private static final long LOG_ACTIVITY_MILLIS = 2000;
   private static final long QUEUE_RETENTION_MILLIS = 120_000;
@@ -71,6 +63,7 @@ public final class LinkArbiter {
 
   private final InstantSource clock;
   private final DeliveryWindow window = new DeliveryWindow();
+  private final InFlightTarget inFlightTarget = new InFlightTarget();
 
   /** Least recently served first, which breaks ties between equal ranks. */
   private final List<Sender> senders = new ArrayList<>();
@@ -183,6 +176,10 @@ public final class LinkArbiter {
       sender.undelayedTime = now;
     } else if (now - sender.undelayedTime > MIN_QUEUE_MILLIS) {
       queueTime = now;
+      // A short queue that all agents share follows each burst of log on a link with packet loss.
+      if (window.isDelayed(report.roundTripMillis() - computeSharedDelayMillis())) {
+        inFlightTarget.recordQueue(now);
+      }
     }
     sender.reportTime = now;
     return wasIdle && !isIdle();
@@ -266,6 +263,15 @@ public final class LinkArbiter {
     senders.forEach(Sender::announceGrants);
   }
 
+  private long findLeastRoundTripMillis() {
+    return senders.stream().mapToLong(sender -> sender.report.roundTripMillis()).min().orElse(0);
+  }
+
+  private long computeSharedDelayMillis() {
+    return Longs.constrainToRange(
+        findLeastRoundTripMillis() - window.getBaseRoundTripMillis(), 0, MAX_SHARED_DELAY_MILLIS);
+  }
+
   private boolean hasQueuedRecently(long now) {
     return Math.abs(now - queueTime) < QUEUE_RETENTION_MILLIS;
   }
@@ -282,27 +288,21 @@ public final class LinkArbiter {
       return hasQueuedRecently(now) ? LIVE_LOG_COST : 1;
     }
     if (delaysLog(bid, now)) {
-      return FULL_COST_BESIDE_LOG * computeSlowdown(bid.sender(), FULL_SLACK_MILLIS);
+      return FULL_COST_BESIDE_LOG * updateSlowdown(bid, now);
     }
     boolean delaysLiveLog =
         Math.abs(now - liveGrantTime) < LOG_ACTIVITY_MILLIS && hasQueuedRecently(now);
-    return delaysLiveLog ? computeSlowdown(bid.sender(), BACKLOG_SLACK_MILLIS) : 1;
+    return delaysLiveLog ? updateSlowdown(bid, now) : 1;
   }
 
-  /**
-   * Returns by how much the bytes in flight exceed what the link carries in a round trip. The
-   * excess waits in sockets or in one host's queue, where live log cannot overtake it.
-   */
-  private double computeSlowdown(Sender bidder, long slackMillis) {
-    long inFlightBytes = 0;
-    long roundTripMillis = Long.MAX_VALUE;
-    for (Sender sender : senders) {
-      inFlightBytes += sender.report.inFlightBytes();
-      roundTripMillis = Math.min(roundTripMillis, sender.report.roundTripMillis());
-    }
-    long targetBytes =
-        IN_FLIGHT_SLACK_BYTES + bidder.report.bandwidth() * (roundTripMillis + slackMillis) / 1000;
-    return Doubles.constrainToRange((double) inFlightBytes / targetBytes, 1, MAX_SLOWDOWN);
+  private double updateSlowdown(Bid bid, long now) {
+    long inFlightBytes = senders.stream().mapToLong(sender -> sender.report.inFlightBytes()).sum();
+    return inFlightTarget.updateSlowdown(
+        bid.lane(),
+        inFlightBytes,
+        bid.sender().report.bandwidth(),
+        findLeastRoundTripMillis(),
+        now);
   }
 
   private void grant(Bid bid, long byteCount, long now) {

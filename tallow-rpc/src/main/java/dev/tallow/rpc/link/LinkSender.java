@@ -276,6 +276,7 @@ public final class LinkSender implements Closeable {
             inFlightBytes,
             counters.roundTripMillis,
             lanes);
+    counters.isRoundTripReported = true;
     counters.deliveredBytes = 0;
     counters.unscheduledBytes = 0;
     reportTime = now;

@@ -11,4 +11,12 @@ final class SendCounters {
 
   /** Request bytes that data connections delivered since the start, each counted once. */
   long totalSliceBytes;
+
+  boolean isRoundTripReported = true;
+
+  /** A report has the least of its samples, because a lost packet or a slow server delays some. */
+  void recordRoundTrip(long millis) {
+    roundTripMillis = isRoundTripReported ? millis : Math.min(roundTripMillis, millis);
+    isRoundTripReported = false;
+  }
 }

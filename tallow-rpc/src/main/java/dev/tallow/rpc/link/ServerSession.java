@@ -213,7 +213,7 @@ final class ServerSession implements SendQueue.Destination, FrameChannel.Listene
         long roundTripMillis = Math.max(0, clock.millis() - sent.time());
         roundTrip.recordSample(roundTripMillis, clock.millis());
         counters.deliveredBytes += sent.byteCount();
-        counters.roundTripMillis = roundTripMillis;
+        counters.recordRoundTrip(roundTripMillis);
       } else if (frame instanceof Frame.Grant grant) {
         long creditBytes = grant.grantedBytes() - getGrantedBytes(grant.lane());
         grantedBytes.put(grant.lane(), grant.grantedBytes());
