@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The arbiter and agents' queues in simulated time, over a first-in, first-out link. */
@@ -62,6 +64,11 @@ class LinkArbiterTest {
     long deliveredBytes;
     long roundTripMillis = 2 * oneWayMillis;
     boolean paused;
+
+    /** The rate of a queue that only this agent's packets pass. */
+    long hostRate = UNLIMITED;
+
+    double hostIdleAt;
     LinkArbiter selectedArbiter = arbiter;
 
     void spendCredit(Lane lane, long total) {
@@ -126,9 +133,10 @@ class LinkArbiterTest {
       long sendTime = now;
       unsentBytes -= byteCount;
       agent.inFlightBytes += byteCount;
+      agent.hostIdleAt = Math.max(agent.hostIdleAt, now) + byteCount * 1000.0 / agent.hostRate;
       transmit(
           byteCount,
-          oneWayMillis,
+          oneWayMillis + (int) (agent.hostIdleAt - now),
           () -> {
             deliveredBytes += byteCount;
             agent.deliveredBytes += byteCount;
@@ -229,6 +237,39 @@ class LinkArbiterTest {
 
     assertThat(measureBurstMillis(40, 27 * MEGABYTE)).isLessThan(aloneMillis + 50);
     assertThat((full.deliveredBytes - startBytes) / 30).isGreaterThan(58 * MEGABYTE);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LIVE_LOG", "FULL"})
+  void agentsWithSimilarRanksShareEachRoundTrip(TrafficClass trafficClass) {
+    bandwidth = 100 * MEGABYTE;
+    measureBurstMillis(20, 27 * MEGABYTE);
+    List<Flow> flows = new ArrayList<>();
+    for (int index = 0; index < agents.size(); index++) {
+      agents.get(index).priorities.recordSent("t" + index, Lane.FULL, (100 + index) * MEGABYTE);
+      flows.add(new Flow(index, "t" + index, trafficClass, (10 + index) * MEGABYTE));
+    }
+
+    advanceTime(300);
+
+    long totalBytes = flows.stream().mapToLong(flow -> flow.deliveredBytes).sum();
+    assertThat(totalBytes).isPositive();
+    assertThat(flows).allMatch(flow -> flow.deliveredBytes > totalBytes / 4);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"BACKLOG", "FULL"})
+  void bulkTrafficBesideLogLeavesOnlyAShortQueueAtItsOwnHost(TrafficClass trafficClass) {
+    bandwidth = 100 * MEGABYTE;
+    agents.get(0).hostRate = 80 * MEGABYTE;
+    Flow bulk = new Flow(0, "bulk", trafficClass, UNLIMITED);
+    // Its reports have the round trip without a queue.
+    new Flow(1, "other", TrafficClass.FULL, UNLIMITED).windowBytes = 1000;
+    measureBurstMillis(20, 2 * MEGABYTE);
+    long startBytes = bulk.deliveredBytes;
+
+    assertThat(measureBurstMillis(40, 2 * MEGABYTE)).isLessThan(400);
+    assertThat((bulk.deliveredBytes - startBytes) / 30).isGreaterThan(70 * MEGABYTE);
   }
 
   @Test

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SendQueueTest {
   private static final long MIB = 1 << 20;
@@ -91,6 +93,24 @@ class SendQueueTest {
     queue.spendCredit(Lane.LOG, 5 * MIB);
     assertThat(parts).extracting(part -> part.sentBytes).containsExactly(MIB, 3 * MIB, MIB);
     assertThat(queue.spendCredit(Lane.LOG, 5 * MIB)).isEqualTo(3 * MIB);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10, 1", "10000, 0"})
+  void largestFrameGetsHalfOfTheCreditUnlessItsTenantHasABacklog(long queuedMib, long expectedMib) {
+    priorities.setBacklog(
+        "large", new QueuedLog(List.of(new QueuedLog.Range(0, 0, queuedMib * MIB)), 0));
+    Part large = new Part("large", TrafficClass.LIVE_LOG, new SlowServer());
+    Part small = new Part("small", TrafficClass.LIVE_LOG, new SlowServer());
+    small.sentBytes = 3 * MIB - 100;
+    Part medium = new Part("medium", TrafficClass.LIVE_LOG, new SlowServer());
+    medium.sentBytes = MIB;
+    List.of(large, small, medium).forEach(queue::add);
+
+    assertThat(queue.spendCredit(Lane.LOG, 2 * MIB)).isZero();
+
+    assertThat(large.sentBytes).isEqualTo(expectedMib * MIB);
+    assertThat(small.isFinished()).isTrue();
   }
 
   @Test

@@ -53,6 +53,7 @@ class ServerSessionTest implements ServerSession.Events {
     final FrameChannel.Listener listener;
     final Deque<Reply> replies = new ArrayDeque<>();
     double idleTime;
+    long rateDivisor = 1;
 
     boolean silent;
 
@@ -77,7 +78,8 @@ class ServerSessionTest implements ServerSession.Events {
                           ? slice.length()
                           : 0)
               .sum();
-      idleTime = Math.max(idleTime, (double) now) + byteCount * 1000.0 / connectionRate;
+      idleTime =
+          Math.max(idleTime, (double) now) + byteCount * 1000.0 * rateDivisor / connectionRate;
       linkIdleTime = Math.max(linkIdleTime, (double) now) + byteCount * 1000.0 / linkRate;
       replies.add(
           new Reply(
@@ -184,6 +186,48 @@ class ServerSessionTest implements ServerSession.Events {
     connectionRate = 20_000_000;
 
     assertThat(measureBurstMillis()).isLessThan(ROUND_TRIP_MILLIS);
+  }
+
+  /** Returns the time from a frame's start until its last acknowledgement, and ends the pass. */
+  private long measureFrameMillis(int byteCount) throws IOException {
+    long startTime = now;
+    OutboundCall call =
+        new OutboundCall(
+            "acme",
+            TrafficClass.LIVE_LOG,
+            new Request("log", Cell.EMPTY, new byte[byteCount]),
+            clock);
+    call.attach(session);
+    queue.add(call);
+    while (!call.isFinished() || session.getPool().getOutstandingBytes() > 0) {
+      advanceTime(5);
+    }
+    long millis = now - startTime;
+    advanceTime(Math.max(0, startTime + 750 - now));
+    return millis;
+  }
+
+  @Test
+  void frameIsSpreadOverAllConnectionsButASlowOne() throws IOException {
+    connectionRate = 500_000;
+    measureBurstMillis();
+    channels.get(1).rateDivisor = 10;
+    for (int pass = 0; pass < 5; pass++) {
+      measureFrameMillis(400_000);
+    }
+
+    assertThat(measureFrameMillis(400_000)).isLessThan(2 * ROUND_TRIP_MILLIS);
+  }
+
+  @Test
+  void busyPoolGetsAConnectionForEachFiveMegabitsWithoutAProbe() throws IOException {
+    connectionRate = 2_500_000;
+    for (int pass = 0; pass < 10; pass++) {
+      addCalls(8);
+      advanceTime(750);
+    }
+
+    assertThat(session.getPool().getConnectionCount()).isBetween(60, 80);
   }
 
   @Test
