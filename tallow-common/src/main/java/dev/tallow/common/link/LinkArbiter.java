@@ -73,7 +73,7 @@ public final class LinkArbiter {
   private long refillTime;
   private long fullDeficit;
   private long logGrantTime;
-  private long liveGrantTime;
+  private long liveDemandTime;
   private long queueTime;
   private long totalGrantedBytes;
   private List<Long> peerRates = List.of();
@@ -110,15 +110,17 @@ public final class LinkArbiter {
       if (!bid.isLive()) {
         return 1;
       }
-      long demandBytes =
-          report.getLane(Lane.LOG).demands().stream()
-              .filter(demand -> Priorities.isLiveRank(demand.rank()))
-              .mapToLong(SenderReport.Demand::byteCount)
-              .sum();
       return Longs.constrainToRange(
-          (demandBytes - getUnspentBytes(Lane.LOG)) * 1000 / Math.max(1, report.bandwidth()),
+          (sumLiveBytes() - getUnspentBytes(Lane.LOG)) * 1000 / Math.max(1, report.bandwidth()),
           MIN_WEIGHT_MILLIS,
           MAX_WEIGHT_MILLIS);
+    }
+
+    private long sumLiveBytes() {
+      return report.getLane(Lane.LOG).demands().stream()
+          .filter(demand -> Priorities.isLiveRank(demand.rank()))
+          .mapToLong(SenderReport.Demand::byteCount)
+          .sum();
     }
 
     private long getOutstandingBytes() {
@@ -182,6 +184,8 @@ public final class LinkArbiter {
       }
     }
     sender.reportTime = now;
+    // Credit for an agent's backlog may cover its live log, which then needs no grant.
+    liveDemandTime = sender.sumLiveBytes() > 0 ? now : liveDemandTime;
     return wasIdle && !isIdle();
   }
 
@@ -291,7 +295,7 @@ public final class LinkArbiter {
       return FULL_COST_BESIDE_LOG * updateSlowdown(bid, now);
     }
     boolean delaysLiveLog =
-        Math.abs(now - liveGrantTime) < LOG_ACTIVITY_MILLIS && hasQueuedRecently(now);
+        Math.abs(now - liveDemandTime) < LOG_ACTIVITY_MILLIS && hasQueuedRecently(now);
     return delaysLiveLog ? updateSlowdown(bid, now) : 1;
   }
 
@@ -308,7 +312,6 @@ public final class LinkArbiter {
   private void grant(Bid bid, long byteCount, long now) {
     bid.sender().grantedBytes[bid.lane().ordinal()] += byteCount;
     logGrantTime = bid.lane() == Lane.LOG ? now : logGrantTime;
-    liveGrantTime = bid.isLive() ? now : liveGrantTime;
     queueTime = window.isQueueing() ? now : queueTime;
     tokens -= byteCount * computeCost(bid, now);
     totalGrantedBytes += byteCount;
