@@ -6,7 +6,6 @@ import java.io.InterruptedIOException;
 import java.security.PrivilegedExceptionAction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -15,7 +14,6 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.CellUtil;
-import org.apache.hadoop.hbase.CompoundConfiguration;
 import org.apache.hadoop.hbase.DoNotRetryIOException;
 import org.apache.hadoop.hbase.io.hfile.CacheConfig;
 import org.apache.hadoop.hbase.io.hfile.HFile;
@@ -98,10 +96,13 @@ public final class LoadedFamilies {
     String scheme =
         Objects.requireNonNullElse(
             path.toUri().getScheme(), FileSystem.getDefaultUri(configuration).getScheme());
-    return path.getFileSystem(
-        new CompoundConfiguration()
-            .add(configuration)
-            .addStringMap(Map.of("fs." + scheme + ".impl.disable.cache", "true")));
+    // HDFS's failover proxy uses Configuration's copy constructor, which omits the entries of a
+    // region's configuration, because that only wraps others.
+    Configuration copy = new Configuration(/* loadDefaults= */ false);
+    copy.setClassLoader(configuration.getClassLoader());
+    configuration.forEach(entry -> copy.set(entry.getKey(), entry.getValue()));
+    copy.setBoolean("fs." + scheme + ".impl.disable.cache", true);
+    return path.getFileSystem(copy);
   }
 
   private static Optional<String> findMismatch(byte[] family, HFile.Reader reader) {
