@@ -155,7 +155,9 @@ final class StandbyCommand {
           try {
             promotion.checkNamespace(name, keepCopy);
             if (!dryRun.isSet) {
-              promotion.promoteNamespace(name);
+              promotion
+                  .promoteNamespace(name)
+                  .ifPresent(warning -> System.err.println("tallow: warning: " + warning));
             }
             promoted.add(name);
           } catch (RefusedException e) {

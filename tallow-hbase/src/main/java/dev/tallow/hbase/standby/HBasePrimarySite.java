@@ -276,6 +276,15 @@ public final class HBasePrimarySite implements Closeable {
         });
   }
 
+  /** Returns zero unless the master and all RegionServers answer. */
+  long readClockTime(String namespace) {
+    try (Admin admin = rpcSite.getConnection().getAdmin()) {
+      return readClockTime(admin, namespace, readRecord(admin, namespace));
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
   private static long readClockTime(Admin admin, String namespace, RoleService.State state) {
     try {
       return requestReports(admin, namespace, state).stream()

@@ -88,6 +88,11 @@ public final class HBaseStandby implements StandbyCluster, Closeable {
   }
 
   @Override
+  public long readClockTime(String namespace) throws IOException {
+    return records.readClockTime(namespace);
+  }
+
+  @Override
   public Optional<Holder> inspect(String namespace) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {
       NamespaceDescriptor descriptor = readDescriptor(namespace);

@@ -1,5 +1,6 @@
 package dev.tallow.hbase.standby;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.ReturnBudget;
@@ -14,12 +15,14 @@ import dev.tallow.hbase.HBaseSite;
 import dev.tallow.hbase.wal.SourceFences;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.primary.PrimarySite;
+import dev.tallow.remote.standby.ClockLead;
 import dev.tallow.remote.standby.CopyEligibility;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
 import java.io.Closeable;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
@@ -84,18 +87,19 @@ public final class OfflinePromotion implements Closeable {
     }
   }
 
-  /** Idempotent. */
-  public void promoteNamespace(String namespace) throws IOException {
+  /** Idempotent. Returns a warning if the old primary's timestamps lead too far to wait for. */
+  public Optional<String> promoteNamespace(String namespace) throws IOException {
     TenantId tenant = requireRecord(namespace).tenant();
     PrimarySite.State state = source.getRecords().readState(tenant);
     String text = String.valueOf(state.recordText());
     SiteRecord record = SiteRecord.tryParse(text).orElseThrow(() -> createRefusal(namespace));
     List<TenantId> fences = listFences(namespace);
+    long leadEndTime = 0;
     if (record.role() != SiteRole.PRIMARY || !fences.isEmpty()) {
-      long now = System.currentTimeMillis();
       Fence fence = source.readFence(namespace);
       if (fence != null && !fence.promoted()) {
         try (StandbyReplica replica = source.claim(tenant, fence.epoch() + 1)) {
+          leadEndTime = waitForClocks(tenant);
           // Only the repository has a closer bound of the stale tombstones.
           replica.promote(null, StandbyReplica.UNKNOWN_STALE_TIMESTAMP);
         }
@@ -105,7 +109,7 @@ public final class OfflinePromotion implements Closeable {
               record.term().number() + 1,
               new SecureRandom().nextLong(),
               Site.SOURCE,
-              now,
+              System.currentTimeMillis(),
               Term.Cause.PROMOTION);
       text =
           new SiteRecord(tenant, Site.SOURCE, SiteRole.PRIMARY, term, 0, PrimaryRecord.Phase.ACTIVE)
@@ -115,6 +119,23 @@ public final class OfflinePromotion implements Closeable {
     for (TenantId fence : fences) {
       openFences().releaseDrainFence(fence);
     }
+    return ClockLead.describeLead(namespace, leadEndTime, System.currentTimeMillis());
+  }
+
+  /**
+   * Waits until the source's clocks have passed the copy's timestamps, unless they lead too far,
+   * and returns the local time of that. The appliers must be fenced.
+   */
+  private long waitForClocks(TenantId tenant) throws IOException {
+    long maxTimestamp =
+        source.inspect(tenant.name()).map(ClockLead::computeMaxTimestamp).orElse(0L);
+    long siteTime = source.readClockTime(tenant.name());
+    long now = System.currentTimeMillis();
+    long leadMillis = ClockLead.computeLeadMillis(maxTimestamp, siteTime, now);
+    if (ClockLead.delaysPromotion(leadMillis)) {
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(leadMillis));
+    }
+    return now + leadMillis;
   }
 
   private List<TenantId> listFences(String namespace) throws IOException {

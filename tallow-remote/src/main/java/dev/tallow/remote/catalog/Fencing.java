@@ -26,21 +26,27 @@ public record Fencing(
    *
    * @param termNumber that of the forced term
    * @param syncPoint zero if it is unknown
+   * @param leadEndTime when the new primary's clocks pass this site's timestamps, on a server's
+   *     clock; zero if they had at the promotion
    */
   public record DeposedPrimary(
-      long termNumber, Site site, long syncPoint, Drain drain, Stage stage) {
+      long termNumber, Site site, long syncPoint, Drain drain, Stage stage, long leadEndTime) {
     public DeposedPrimary withSyncPoint(long time) {
-      return new DeposedPrimary(termNumber, site, time, drain, stage);
+      return new DeposedPrimary(termNumber, site, time, drain, stage, leadEndTime);
     }
 
     public DeposedPrimary withStage(Stage newStage) {
-      return new DeposedPrimary(termNumber, site, syncPoint, drain, newStage);
+      return new DeposedPrimary(termNumber, site, syncPoint, drain, newStage, leadEndTime);
+    }
+
+    public DeposedPrimary withLeadEndTime(long time) {
+      return new DeposedPrimary(termNumber, site, syncPoint, drain, stage, time);
     }
 
     /** A drain that ends after the promotion proves no loss of zero, whatever the clocks say. */
     public DeposedPrimary withLateDrain(long drainedTime) {
       Drain drained = drain.withDrainedTime(Math.max(drainedTime, syncPoint + 1));
-      return new DeposedPrimary(termNumber, site, syncPoint, drained, stage);
+      return new DeposedPrimary(termNumber, site, syncPoint, drained, stage, leadEndTime);
     }
   }
 

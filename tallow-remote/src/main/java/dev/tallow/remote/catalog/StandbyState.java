@@ -248,8 +248,9 @@ public record StandbyState(
    *
    * @param maxStaleTimestamp bounds the tombstones that the source may not have: those that it has
    *     purged, and those that the applier added to remove a discarded version
-   * @param maxClockTimestamp bounds the cells of any type that a RegionServer stamped with a clock
-   *     ahead of its master's; zero without any, and before format 6
+   * @param maxClockTimestamp bounds the cells of any type that a RegionServer stamped after the end
+   *     of their step or load, with a clock ahead of its master's; zero without any, and before
+   *     format 6
    */
   public record Tombstones(
       long maxTimestamp,

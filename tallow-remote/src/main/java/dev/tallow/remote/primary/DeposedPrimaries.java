@@ -117,7 +117,7 @@ public final class DeposedPrimaries {
             : update.getState().controls().selectFenceNumber(update.getTime());
     Drain ended = new Drain(fence, drain == null ? 0 : drain.drainedTime(), term.boundaryTime());
     return new DeposedPrimary(
-        term.number(), term.primary().getOther(), syncPoint, ended, Stage.AWAITS_ROLE);
+        term.number(), term.primary().getOther(), syncPoint, ended, Stage.AWAITS_ROLE, 0);
   }
 
   private static void setDeposed(CatalogUpdate update, DeposedPrimary deposed) {
@@ -133,6 +133,16 @@ public final class DeposedPrimaries {
     Term term = TermChanges.getRecord(update).getTerm();
     DeposedPrimary deposed = createDeposed(update, term, syncPoint, drain);
     updateFencing(update, fencing -> Fencing.NONE.withDeposed(deposed.withStage(Stage.HAS_ROLE)));
+  }
+
+  static void recordLeadEndTime(CatalogUpdate update, long time) {
+    updateFencing(
+        update, fencing -> fencing.updateDeposed(deposed -> deposed.withLeadEndTime(time)));
+  }
+
+  /** Returns {@link DeposedPrimary#leadEndTime} for the present primary, or zero. */
+  public static long findLeadEndTime(Controls controls) {
+    return findDeposed(controls).map(DeposedPrimary::leadEndTime).orElse(0L);
   }
 
   /** The new primary was rolled back, so the catalog does not know what it holds. */

@@ -108,7 +108,9 @@ public record PrimaryCoordinator(
         expected,
         update -> {
           DeposedPrimaries.recordOfflineTerm(update, view);
+          long leadEndTime = Promotions.computeLeadEndTime(update, target, view);
           TermChanges.forceTerm(update, minNumber, termId, target, Term.Cause.PROMOTION);
+          DeposedPrimaries.recordLeadEndTime(update, leadEndTime);
           if (expected.getPrimarySite() != target) {
             UnsentLogs.openLog(update);
           }

@@ -170,13 +170,28 @@ public final class Promotions {
       throws IOException {
     return isStandby(state.controls().getPrimary(), target)
         && ClockLead.delaysPromotion(
-            state.standby(),
-            copy.syncPoint(),
-            coordinator
-                .sites()
-                .apply(target)
-                .readState(coordinator.catalog().getTenant())
-                .clockTime());
+            ClockLead.computeLeadMillis(
+                ClockLead.computeMaxTimestamp(state.standby(), copy.syncPoint()),
+                coordinator
+                    .sites()
+                    .apply(target)
+                    .readState(coordinator.catalog().getTenant())
+                    .clockTime(),
+                coordinator.clock().millis()));
+  }
+
+  /**
+   * Returns when the clocks of {@code target} pass the timestamps of its copy, on the server's
+   * clock; zero if they have, or if that site is not the standby.
+   */
+  static long computeLeadEndTime(CatalogUpdate update, Site target, SiteView view) {
+    StandbyState standby = update.getState().standby();
+    long leadMillis =
+        ClockLead.computeLeadMillis(
+            ClockLead.computeMaxTimestamp(standby, standby.watermark()),
+            view.state().clockTime(),
+            update.getTime());
+    return isStandby(view.record(), target) && leadMillis > 0 ? update.getTime() + leadMillis : 0;
   }
 
   /** Only servers can drain the remote site, so no other route is left once their calls fail. */

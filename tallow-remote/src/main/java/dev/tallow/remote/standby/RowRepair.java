@@ -63,6 +63,7 @@ final class RowRepair {
       List<Cell> stored = raw.getOrDefault(change, List.of());
       List<Cell> unordered = expectedCells.stream().filter(ordered.negate()).toList();
       writer.trackTombstones(unordered);
+      expectedCells.forEach(writer::trackTimestamp);
       writes.addAll(change.getDiscards());
       Set<Cell> expectedKeys = TableWriter.toKeySet(expectedCells);
       writes.addAll(

@@ -46,6 +46,11 @@ public record SecondaryCluster(
   }
 
   @Override
+  public long readClockTime(String namespace) throws IOException {
+    return selectCluster().readClockTime(namespace);
+  }
+
+  @Override
   public void publishFence(String namespace) throws IOException {
     selectCluster().publishFence(namespace);
   }

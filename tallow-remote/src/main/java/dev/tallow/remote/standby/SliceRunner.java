@@ -96,7 +96,7 @@ final class SliceRunner implements Closeable {
       spansByShare.put(range, span);
     }
     KeyRange rows = table.divide(remaining.intersect(span), sliceBytes, 1).get(0);
-    TableWriter writer = new TableWriter(replica, table.getSchema(), share.tombstones());
+    TableWriter writer = new TableWriter(replica, table.getSchema(), share.tombstones(), cut);
     try (var unused = StepInput.reserveImageHeap()) {
       KeyRange logSpan = span;
       loadSlice(

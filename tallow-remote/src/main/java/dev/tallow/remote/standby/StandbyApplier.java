@@ -35,6 +35,7 @@ import java.util.TreeSet;
  */
 public final class StandbyApplier implements Closeable {
   private static final Backoff BACKOFF = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(15));
+  private static final long CLOCK_POLL_INTERVAL_MILLIS = 1_000;
 
   private final StandbyContext context;
   private final TenantCatalog catalog;
@@ -390,23 +391,31 @@ public final class StandbyApplier implements Closeable {
           });
     }
     Drain drain = standby.drain();
-    // A tenant with a record may move to either site, so its term waits for that site's clocks.
-    boolean awaitsClock =
-        state.controls().primary() == null
-            && ClockLead.delaysPromotion(standby, cut, context.clock().millis());
-    return (drain == null || drain.hasEnded()) && !awaitsClock
+    return drain == null || drain.hasEnded()
         ? Optional.of(() -> promoteCopy(standby, cut))
         : Optional.empty();
   }
 
   private boolean promoteCopy(StandbyState standby, long cut) throws IOException {
+    // A tenant with a record may move to either site, so its term waits for that site's clocks.
+    long leadMillis =
+        catalog.getCommittedState().controls().primary() == null
+            ? ClockLead.readLeadMillis(context, standby, cut)
+            : 0;
+    if (ClockLead.delaysPromotion(leadMillis)) {
+      retryTime = context.clock().millis() + Math.min(leadMillis, CLOCK_POLL_INTERVAL_MILLIS);
+      return false;
+    }
     if (!scrubber.verifyReadable(standby)) {
       return true;
     }
     // A copy with a conflict has later settings than those at its sync point.
     NamespaceSettings settings =
         standby.replica().conflict() == null ? CopyActivation.findSettings(context, cut) : null;
-    StandbyState.Replica content = standby.replica().withPartialTable(null);
+    StandbyState.Replica content =
+        ClockLead.recordMaxTimestamp(
+                standby, leadMillis > 0 ? context.clock().millis() + leadMillis : 0)
+            .withPartialTable(null);
     copy.commitProgress(standby.phase(), cut, cut, content);
     StagingTables.dropUnused(copy.getReplica(), content);
     for (String table : content.staleTables().keySet()) {

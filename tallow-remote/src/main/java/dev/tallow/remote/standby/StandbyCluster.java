@@ -105,6 +105,11 @@ public interface StandbyCluster {
    */
   record UnreadableFile(boolean isDamaged, String message) {}
 
+  /** Returns a lower bound of the RegionServers' clocks, or zero unless all of them answer. */
+  default long readClockTime(String namespace) throws IOException {
+    return 0;
+  }
+
   /** Returns the agents, if the cluster is across the link and they must run its loads. */
   default Optional<AgentLoads> findAgentLoads() throws IOException {
     return Optional.empty();

@@ -89,7 +89,8 @@ final class TableStep {
         replica
             .findSchema(range.destination())
             .orElseThrow(() -> new IOException("the standby lacks table " + range.destination()));
-    this.writer = new TableWriter(replica, schema, tombstones, input.getRowBounds());
+    this.writer =
+        new TableWriter(replica, schema, tombstones, input.getStep().to(), input.getRowBounds());
     this.maxStaleTimestamp =
         input.getStep().purgesTombstones(range.table())
             ? Long.MAX_VALUE
@@ -214,6 +215,7 @@ final class TableStep {
       List<Cell> visibleCells = visible.get(change);
       // An earlier attempt may have written tombstones that a repair omits.
       writer.trackTombstones(change.getUnorderedCells());
+      change.getOrderedCells().forEach(writer::trackTimestamp);
       if (masked.isUndecided(change) || needsRepair(change, stored)) {
         undecided.add(change);
         undecidedBytes += change.getRawBytes();

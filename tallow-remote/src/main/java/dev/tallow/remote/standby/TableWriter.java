@@ -24,22 +24,29 @@ final class TableWriter {
   private final StandbyReplica replica;
   private final TableSchema schema;
   private final RowTombstoneBounds rowBounds;
+
+  /** The end of the step, or the cut of the load. */
+  private final long cut;
+
   private long maxTimestamp;
   private long maxStaleTimestamp;
   private long maxClockTimestamp;
 
-  TableWriter(StandbyReplica replica, TableSchema schema, StandbyState.Tombstones tombstones) {
-    this(replica, schema, tombstones, new RowTombstoneBounds(Long.MAX_VALUE));
+  TableWriter(
+      StandbyReplica replica, TableSchema schema, StandbyState.Tombstones tombstones, long cut) {
+    this(replica, schema, tombstones, cut, new RowTombstoneBounds(Long.MAX_VALUE));
   }
 
   TableWriter(
       StandbyReplica replica,
       TableSchema schema,
       StandbyState.Tombstones tombstones,
+      long cut,
       RowTombstoneBounds rowBounds) {
     this.rowBounds = rowBounds;
     this.replica = replica;
     this.schema = schema;
+    this.cut = cut;
     this.maxTimestamp = tombstones.maxTimestamp();
     this.maxStaleTimestamp = tombstones.maxStaleTimestamp();
     this.maxClockTimestamp = tombstones.maxClockTimestamp();
@@ -60,14 +67,19 @@ final class TableWriter {
 
   /** As {@link #trackTombstones}, and returns {@code cell}. */
   Cell trackTombstone(Cell cell) {
-    if (ClockLead.isStampedAhead(cell)) {
-      maxClockTimestamp = Math.max(maxClockTimestamp, cell.timestamp());
-    }
+    trackTimestamp(cell);
     if (TombstoneIndex.isTombstone(cell)) {
       maxTimestamp = Math.max(maxTimestamp, cell.timestamp());
       rowBounds.addTombstone(cell);
     }
     return cell;
+  }
+
+  /** Accounts for the timestamp of {@code cell} alone, also if it is a tombstone. */
+  void trackTimestamp(Cell cell) {
+    if (ClockLead.isStampedAhead(cell, cut)) {
+      maxClockTimestamp = Math.max(maxClockTimestamp, cell.timestamp());
+    }
   }
 
   /**

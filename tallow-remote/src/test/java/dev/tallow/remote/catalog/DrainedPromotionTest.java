@@ -19,6 +19,7 @@ import dev.tallow.common.model.TimedOperation;
 import dev.tallow.remote.catalog.StandbyState.Phase;
 import dev.tallow.remote.failover.DrainCoordinator;
 import dev.tallow.remote.failover.UndoneChanges;
+import dev.tallow.remote.standby.ClockLead;
 import dev.tallow.remote.standby.JobWorker;
 import dev.tallow.remote.standby.RecentFrames;
 import dev.tallow.remote.standby.StandbyApplier;
@@ -46,6 +47,7 @@ class DrainedPromotionTest {
   private long syncPoint;
   private long fencedEpoch = 1;
   private boolean isRemoteDown;
+  private long remoteLagMillis;
 
   @BeforeEach
   void createCopy(@TempDir Path directory) throws IOException {
@@ -232,6 +234,56 @@ class DrainedPromotionTest {
     assertThat(runServer().phase()).isEqualTo(Phase.PROMOTED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleLogAfterTheDrainDoesNotExtendTheWaitForTheClock(boolean keepsCopy) throws Exception {
+    long cut = fixture.time.addAndGet(10_000) + 20_000;
+    fixture.catalog.appendSegments(List.of(Segment.ofIdle(syncPoint, cut)), 0);
+    StandbyControl.requestDrainedPromotion(fixture.catalog, keepsCopy, () -> {});
+    assertThat(runServer().phase()).isEqualTo(Phase.FOLLOWING);
+
+    fixture.time.set(cut);
+    fixture.catalog.appendSegments(List.of(Segment.ofIdle(cut, cut + 20_000)), 0);
+
+    assertThat(runServer().phase()).isEqualTo(Phase.PROMOTED);
+  }
+
+  @Test
+  void promotionWaitsForTheTimestampsThatAnAbandonedStepMayHaveWritten() throws Exception {
+    long target = fixture.time.addAndGet(10_000);
+    fixture.catalog.updateStandby(
+        standby ->
+            standby
+                .withProgress(syncPoint, target, standby.replica())
+                .withBaselineRequired(syncPoint));
+    StandbyControl.requestDrainedPromotion(fixture.catalog, true, () -> {});
+    assertThat(runServer().phase()).isEqualTo(Phase.NEEDS_BASELINE);
+
+    fixture.time.set(target + 31_000);
+
+    StandbyState standby = runServer();
+    assertThat(standby.phase()).isEqualTo(Phase.PROMOTED);
+    assertThat(standby.replica().tombstones().maxClockTimestamp()).isEqualTo(target + 31_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {40_000, 3_600_000})
+  void promotionComparesTheClocksOfTheRemoteRegionServers(long lagMillis) throws Exception {
+    remoteLagMillis = fixture.time.addAndGet(10_000) - syncPoint + lagMillis;
+    long leadEndTime = fixture.time.get() + lagMillis;
+    StandbyControl.requestDrainedPromotion(fixture.catalog, false, () -> {});
+
+    StandbyState standby = runServer();
+    if (lagMillis < 60_000) {
+      assertThat(standby.phase()).isEqualTo(Phase.FOLLOWING);
+    } else {
+      assertThat(ClockLead.computeMaxTimestamp(standby, standby.watermark()))
+          .isEqualTo(leadEndTime);
+    }
+    fixture.time.set(leadEndTime);
+    assertThat(runServer().phase()).isEqualTo(Phase.PROMOTED);
+  }
+
   private long appendOperation(Operation operation) throws IOException {
     long from = fixture.catalog.refresh().logEnd();
     long to = fixture.time.addAndGet(1_000);
@@ -288,6 +340,9 @@ class DrainedPromotionTest {
       return Reflection.newProxy(
           StandbyReplica.class,
           (proxy, method, unused) -> method.getName().equals("listTables") ? Set.of(TABLE) : null);
+    }
+    if (name.equals("readClockTime")) {
+      return fixture.time.get() - remoteLagMillis;
     }
     if (name.equals("readTable")) {
       return new StandbyCluster.TableRead(null, 0);

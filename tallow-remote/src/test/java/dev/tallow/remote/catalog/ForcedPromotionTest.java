@@ -39,6 +39,7 @@ import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** How a promotion of a tenant with a record fences and drains its primary, and what it reports. */
@@ -383,15 +384,7 @@ class ForcedPromotionTest extends SiteLogTestBase {
   @ValueSource(booleans = {false, true})
   void standbyStaysReadOnlyUntilItsClockHasPassedTheOldTimestamps(boolean isForced)
       throws IOException {
-    long timestamp = fixture.time.get() + 25_000;
-    fixture.catalog.updateStandby(
-        standby ->
-            standby.withProgress(
-                standby.watermark(),
-                standby.target(),
-                standby
-                    .replica()
-                    .withCompletedWrites(new StandbyState.Tombstones(-1, -1, timestamp), 0, 0)));
+    long timestamp = recordLeadingTimestamp();
     FakeSite remote = sites.get(Site.REMOTE);
     remote.clockTime = timestamp - 1;
     if (isForced) {
@@ -408,6 +401,56 @@ class ForcedPromotionTest extends SiteLogTestBase {
     runSteps();
 
     assertThat(readRecord().getPrimarySite()).isEqualTo(Site.REMOTE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promotionOfAKeptCopyWaitsForTheOldTimestamps(boolean isClockUnknown) throws IOException {
+    long timestamp = recordLeadingTimestamp();
+    sites.get(Site.REMOTE).clockTime = isClockUnknown ? 0 : timestamp - 1;
+    forcePromotion(Site.REMOTE);
+    assertThat(readRecord().getPrimarySite()).isEqualTo(Site.SOURCE);
+
+    fixture.time.set(timestamp + 1);
+    sites.get(Site.REMOTE).clockTime = isClockUnknown ? 0 : timestamp + 1;
+    runSteps();
+
+    assertThat(readRecord().getPrimarySite()).isEqualTo(Site.REMOTE);
+    assertThat(DeposedPrimaries.findLeadEndTime(readState().controls())).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void promotionRecordsALeadThatIsTooLongToWaitFor(Site target) throws IOException {
+    if (target == Site.SOURCE) {
+      completeSwitchover();
+    }
+    sites.get(target).clockTime = recordLeadingTimestamp() - 600_000;
+
+    forcePromotion(target);
+
+    assertThat(readRecord().getPrimarySite()).isEqualTo(target);
+    assertThat(DeposedPrimaries.findLeadEndTime(readState().controls()) - fixture.time.get())
+        .isBetween(599_000L, 600_000L);
+  }
+
+  private void forcePromotion(Site target) throws IOException {
+    fixture.catalog.updateControls(controls -> controls.withHold(new Controls.Hold(1, "audit")));
+    requestPromotion(target, true);
+    completeCopy();
+  }
+
+  private long recordLeadingTimestamp() throws IOException {
+    long timestamp = fixture.time.get() + 25_000;
+    fixture.catalog.updateStandby(
+        standby ->
+            standby.withProgress(
+                standby.watermark(),
+                standby.target(),
+                standby
+                    .replica()
+                    .withCompletedWrites(new StandbyState.Tombstones(-1, -1, timestamp), 0, 0)));
+    return timestamp;
   }
 
   private void dropNamespace() throws IOException {

@@ -64,6 +64,7 @@ class ReloadGuardTest extends StandbyProtectionTestBase {
   }
 
   private void assertCopyIsPromoted() throws Exception {
+    passTimestampsOfPendingStep();
     runApplier();
     assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);
     assertThat(replicaCalls).contains("promote").doesNotContain("dropTable", "recordTarget");

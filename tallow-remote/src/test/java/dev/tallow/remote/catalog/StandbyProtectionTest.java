@@ -42,6 +42,7 @@ class StandbyProtectionTest extends StandbyProtectionTestBase {
     long newerSyncPoint = fixture.appendRow();
     setStandby(Phase.NEEDS_BASELINE, newerSyncPoint, fixture.appendRow());
     StandbyControl.requestPromotion(fixture.catalog);
+    passTimestampsOfPendingStep();
 
     runApplierOnce();
 

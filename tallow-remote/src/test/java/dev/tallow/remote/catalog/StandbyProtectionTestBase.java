@@ -97,6 +97,12 @@ abstract class StandbyProtectionTestBase {
                 null));
   }
 
+  /** A promotion waits until the clock is 31 s past the target of an abandoned step. */
+  void passTimestampsOfPendingStep() throws IOException {
+    long target = Math.max(getStandby().target(), recordedTarget.time());
+    fixture.time.accumulateAndGet(target + 31_000, Math::max);
+  }
+
   void holdTenant() throws IOException {
     fixture.repository.open(TENANT).setHold(new Controls.Hold(fixture.time.get(), "test"));
   }
@@ -176,7 +182,7 @@ abstract class StandbyProtectionTestBase {
               case "claim" -> claimReplica((long) arguments[1]);
               case "unfreezeCopy", "publishFence" -> replicaCalls.add(method.getName());
               case "openJob" -> createJobRecords();
-              case "mapTables", "readTable" ->
+              case "mapTables", "readTable", "readClockTime" ->
                   InvocationHandler.invokeDefault(proxy, method, arguments);
               case "scrubTable" -> Optional.ofNullable(unreadableFile);
               case "findAgentLoads" -> Optional.empty();

@@ -145,9 +145,10 @@ record StandbyRoutes(
     List<String> warnings = new ArrayList<>();
     if (target == Site.REMOTE) {
       warnings.addAll(new NamespaceAdapter(site.getConnection()).readWarnings(tenant.name()));
-      ClockLead.describeLead(tenant.name(), bound.syncPoint(), clock.millis())
-          .ifPresent(warnings::add);
     }
+    ClockLead.describeLead(
+            tenant.name(), DeposedPrimaries.findLeadEndTime(state.controls()), clock.millis())
+        .ifPresent(warnings::add);
     UnsentLogs.findNewest(state)
         .filter(UnsentLog::hasChanges)
         .ifPresent(log -> warnings.add(UnsentLogs.describeRestore(tenant, log)));

@@ -20,6 +20,7 @@ import dev.tallow.rpc.api.Promotion;
 import dev.tallow.rpc.api.Route;
 import java.lang.reflect.Constructor;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,8 @@ import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PromotionWarningsTest {
   private static final TableDescriptor TABLE =
@@ -38,14 +41,35 @@ class PromotionWarningsTest {
 
   @Test
   void switchedTenantIsWarnedOfASuspendedAttribute(@TempDir Path directory) throws Exception {
+    assertThat(listWarnings(directory, Site.REMOTE, 0))
+        .anyMatch(warning -> warning.startsWith("attribute coprocessor$1 of table acme:t"))
+        .noneMatch(warning -> warning.contains("clock"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Site.class)
+  void eitherSiteIsWarnedOfTheOldPrimarysClock(Site target, @TempDir Path directory)
+      throws Exception {
+    Instant leadEnd = Instant.parse("2200-01-01T00:00:00Z");
+
+    assertThat(listWarnings(directory, target, leadEnd.toEpochMilli()))
+        .anyMatch(warning -> warning.contains("clock") && warning.contains("until " + leadEnd));
+  }
+
+  private static List<String> listWarnings(Path directory, Site target, long leadEndTime)
+      throws Exception {
     Storage storage = Storages.open(new FileObjectStore(directory.resolve("repository")));
     Repository repository = new Repository(storage, InstantSource.system());
     TenantCatalog catalog = repository.open(new TenantId("acme", 1));
     catalog.appendSegments(List.of(Segment.ofIdle(0, 100)), 0);
-    catalog.commit(
-        update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
+    catalog.commit(update -> TermChanges.forceTerm(update, 0, 1, target, Term.Cause.PROMOTION));
     catalog.updateControls(
-        controls -> controls.withPrimary(controls.getPrimary().completeActivation()));
+        controls ->
+            controls
+                .withPrimary(controls.getPrimary().completeActivation())
+                .updateFencing(
+                    fencing ->
+                        fencing.updateDeposed(deposed -> deposed.withLeadEndTime(leadEndTime))));
 
     try (HBaseSite site =
         FakeSites.createSite(
@@ -57,22 +81,24 @@ class PromotionWarningsTest {
       Predecessors predecessors = new Predecessors(repository, storage);
       Promotion promotion =
           pollPromotion(
-              new StandbyRoutes(
-                  repository, InstantSource.system(), site, null, predecessors, null));
+              new StandbyRoutes(repository, InstantSource.system(), site, null, predecessors, null),
+              target);
 
       assertThat(promotion.promoted()).isTrue();
-      assertThat(promotion.warnings())
-          .anyMatch(warning -> warning.startsWith("attribute coprocessor$1 of table acme:t"));
+      return promotion.warnings();
     }
   }
 
   /** Sends the dry run with which the CLI waits for a promotion. */
-  private static Promotion pollPromotion(StandbyRoutes routes) throws Exception {
+  private static Promotion pollPromotion(StandbyRoutes routes, Site target) throws Exception {
     Route route = routes.listRoutes().get(0);
     Constructor<?> constructor = ApiRequest.class.getDeclaredConstructors()[0];
     constructor.setAccessible(true);
     Object request =
-        constructor.newInstance(Map.of("tenant", "acme", "dry_run", "true"), new byte[0], null);
+        constructor.newInstance(
+            Map.of("tenant", "acme", "dry_run", "true", "to", target.toString()),
+            new byte[0],
+            null);
     return (Promotion) route.handler().handle((ApiRequest) request);
   }
 }

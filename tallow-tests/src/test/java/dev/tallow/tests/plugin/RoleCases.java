@@ -18,6 +18,7 @@ import dev.tallow.hbase.standby.OfflinePromotion;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.NamespaceService;
 import dev.tallow.remote.primary.PrimarySite;
+import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.source.capture.WalEntry;
 import java.io.IOException;
@@ -173,11 +174,8 @@ interface RoleCases {
   @Test
   default void offlinePromotionShowsAPutBelowAStaleTombstoneAheadOfTheClock() throws Exception {
     SourceRig rig = getRig();
-    TableName table = rig.createTenant("offline_stale", 1);
+    TableName table = createOfflineStandby("offline_stale");
     TenantId tenant = new TenantId("offline_stale", 1);
-    PrimaryRecord switched =
-        PrimaryRecord.createInitial(Site.SOURCE).startDrain(0).completeDrain(1, 1);
-    applyRecord(table, switched.toSiteRecord(tenant, Site.SOURCE).format(MasterKeys.generate()));
     byte[] row = Bytes.toBytes("row");
     byte[] empty = Cell.EMPTY;
     long timestamp = 1_000 * System.currentTimeMillis();
@@ -196,7 +194,48 @@ interface RoleCases {
       retryCall(() -> promotion.promoteNamespace(tenant.name()));
     }
 
-    try (Table client = rig.openTable(table)) {
+    assertPutIsVisible(table, row);
+  }
+
+  @Test
+  default void offlinePromotionWaitsForTheOldPrimarysTimestamps() throws Exception {
+    SourceRig rig = getRig();
+    TableName table = createOfflineStandby("offline_lead");
+    TenantId tenant = new TenantId("offline_lead", 1);
+    byte[] row = Bytes.toBytes("row");
+    long timestamp = System.currentTimeMillis() + 20_000;
+    Cell put =
+        new Cell(row, SourceRig.FAMILY, row, timestamp, CellType.PUT, Cell.EMPTY, Cell.EMPTY, 0, 0);
+
+    try (HBaseStandby standby = new HBaseStandby(rig.site);
+        OfflinePromotion promotion = new OfflinePromotion(rig.site, new Settings(Map.of()))) {
+      retryCall(
+          () -> {
+            try (StandbyReplica replica = standby.claim(tenant, 1)) {
+              replica.recordTarget(StandbyCluster.Target.ofCommitted(timestamp - 30_000));
+              replica.writeCells("t", List.of(put));
+            }
+          });
+      retryCall(() -> assertThat(promotion.promoteNamespace(tenant.name())).isEmpty());
+    }
+
+    assertPutIsVisible(table, row);
+  }
+
+  private TableName createOfflineStandby(String namespace) throws Exception {
+    TableName table = getRig().createTenant(namespace, 1);
+    PrimaryRecord switched =
+        PrimaryRecord.createInitial(Site.SOURCE).startDrain(0).completeDrain(1, 1);
+    applyRecord(
+        table,
+        switched
+            .toSiteRecord(new TenantId(namespace, 1), Site.SOURCE)
+            .format(MasterKeys.generate()));
+    return table;
+  }
+
+  private void assertPutIsVisible(TableName table, byte[] row) throws Exception {
+    try (Table client = getRig().openTable(table)) {
       client.put(new Put(row).addColumn(SourceRig.FAMILY, row, row));
       assertThat(client.get(new Get(row)).value()).isEqualTo(row);
     }

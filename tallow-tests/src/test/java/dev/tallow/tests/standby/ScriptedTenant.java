@@ -87,6 +87,9 @@ final class ScriptedTenant implements Closeable {
   /** Whether {@link #sealSegment} sends a frame. */
   boolean sendsFrames;
 
+  /** The timestamp of the cells of a table full. */
+  long fullTimestamp = 1;
+
   private final Connection connection;
   private final TaskRunner tasks = new TaskRunner();
   private final InstantSource clock = () -> Instant.ofEpochMilli(this.time.get());
@@ -191,7 +194,7 @@ final class ScriptedTenant implements Closeable {
     List<FullManifest.Chunk> chunks = new ArrayList<>();
     for (String row : rows) {
       RunFormat.Writer writer = storage.getRunFormat(id).newWriter(RunFormat.Effort.FAST);
-      writer.append(TABLE, addCell(CellType.PUT, row, "d:full", 1).withPosition(0, 0));
+      writer.append(TABLE, addCell(CellType.PUT, row, "d:full", fullTimestamp).withPosition(0, 0));
       RunFormat.Encoded run = writer.finish();
       storage.objects().create(directory + "/" + run.object().name(), run.content());
       chunks.add(
