@@ -43,6 +43,9 @@ public final class SlowdownDetector {
   /** A move delays recovery points by about as much. */
   private static final long MIN_LATE_MILLIS = 1_000;
 
+  /** Below this, half of {@link #MIN_LATE_MILLIS} suffices, since untimed work is late too. */
+  private static final double VERY_SLOW_RELATIVE_SPEED = 0.5;
+
   private static final int MIN_LATE_FACTOR = 2;
 
   /** One slow RegionServer or DataNode often delays a single operation of any member. */
@@ -70,6 +73,7 @@ public final class SlowdownDetector {
   private long startMillis;
   private long lastSlowMillis;
   private long returnMillis;
+  private long retryMillis = Long.MIN_VALUE;
 
   /**
    * Returns this member's next report.
@@ -99,7 +103,8 @@ public final class SlowdownDetector {
         (peerRoundTripMillis + ROUND_TRIP_MARGIN_MILLIS)
             / (roundTripMillis + ROUND_TRIP_MARGIN_MILLIS);
     double relativeSpeed = Math.min(cpuRatio, networkRatio);
-    Optional<String> lateOperation = describeLateOperation(own, peers.values(), nowMillis);
+    Optional<String> lateOperation =
+        describeLateOperation(own, peers.values(), relativeSpeed, nowMillis);
     recentLateness.add(lateOperation.isPresent());
     extendedLateness.add(lateOperation.isPresent());
     boolean isPersistent =
@@ -149,17 +154,28 @@ public final class SlowdownDetector {
         || peersAreSlow
         || nowMillis - lastSlowMillis >= RETURN_DELAY.getDelay(slowdownCount).toMillis()) {
       returnMillis = nowMillis;
+      if (peersAreSlow) {
+        // This member's work may have made them slow, so it is not passed back and forth.
+        retryMillis = nowMillis + 2 * RETURN_DELAY.getDelay(slowdownCount).toMillis();
+      }
       slowdown = null;
     }
   }
 
   private Optional<String> describeLateOperation(
-      SpeedMeter.Measurement own, Collection<MemberReport> peers, long nowMillis) {
-    boolean isSettled = nowMillis - peerChangeMillis >= SETTLING_MILLIS;
+      SpeedMeter.Measurement own,
+      Collection<MemberReport> peers,
+      double relativeSpeed,
+      long nowMillis) {
+    long minMillis = MIN_LATE_MILLIS / (relativeSpeed < VERY_SLOW_RELATIVE_SPEED ? 2 : 1);
+    boolean isSettled = nowMillis - peerChangeMillis >= SETTLING_MILLIS && nowMillis >= retryMillis;
     return new TreeMap<>(own.durationsMillis())
         .entrySet().stream()
             .filter(entry -> isSettled || entry.getKey().equals(SpeedMeter.PAUSE))
-            .filter(entry -> isLate(entry.getKey(), entry.getValue(), peers))
+            .filter(
+                entry ->
+                    entry.getValue() >= minMillis
+                        && isLate(entry.getKey(), entry.getValue(), peers))
             .max(Map.Entry.comparingByValue())
             .map(entry -> "a %s took %d ms".formatted(entry.getKey(), entry.getValue()));
   }
@@ -171,9 +187,8 @@ public final class SlowdownDetector {
             .filter(durations -> durations.containsKey(operation))
             .map(durations -> durations.getOrDefault(operation, 0L))
             .toList();
-    return millis >= MIN_LATE_MILLIS
-        && (peerMillis.isEmpty()
-            || millis >= MIN_LATE_FACTOR * Quantiles.median().compute(peerMillis));
+    return peerMillis.isEmpty()
+        || millis >= MIN_LATE_FACTOR * Quantiles.median().compute(peerMillis);
   }
 
   private static double computeMedian(

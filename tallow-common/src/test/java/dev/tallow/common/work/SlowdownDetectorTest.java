@@ -74,7 +74,14 @@ class SlowdownDetectorTest {
 
   @Test
   void slowMemberThatDelaysNothingKeepsItsWork() {
-    assertThat(runHeartbeats(createReport(0.3, 900, 2), 60_000)).isNull();
+    setPeers(createReport(0.9, 100, 2));
+    assertThat(runHeartbeats(createReport(0.5, 900, 2), 60_000)).isNull();
+    assertThat(runHeartbeats(createReport(0.3, 450, 2), 60_000)).isNull();
+  }
+
+  @Test
+  void shorterDelaySufficesBelowHalfOfTheSpeed() {
+    assertThat(runHeartbeats(createReport(0.3, 700, 2), 2_000)).isNotNull();
   }
 
   @Test
@@ -128,6 +135,10 @@ class SlowdownDetectorTest {
     runHeartbeats(createReport(0.3, 1_500, 2), 2_000);
     setPeers(createReport(0.3, 1_500, 2));
     assertThat(runHeartbeats(createReport(0.9, 0, 2), HEARTBEAT_MILLIS)).isNull();
+
+    setPeers(createReport(0.9, 300, 2));
+    assertThat(runHeartbeats(createReport(0.3, 1_500, 2), 19_000)).isNull();
+    assertThat(runHeartbeats(createReport(0.3, 1_500, 2), 3_000)).isNotNull();
   }
 
   @Test
