@@ -14,6 +14,9 @@ final class CommitPacer {
   /** How long a frame waits for the frames of the other tenants. */
   static final long MAX_FRAME_DELAY_MILLIS = 350;
 
+  /** How long it waits once two thirds of them have arrived. The rest are often much later. */
+  static final long MAX_QUORUM_DELAY_MILLIS = 50;
+
   /** How long a standby's step waits for frames with which it can share a commit. */
   static final long MAX_STEP_DELAY_MILLIS = 750;
 
@@ -51,7 +54,8 @@ final class CommitPacer {
   synchronized void recordFrame(TenantId tenant, long frameEnd, long now) {
     sendingTenants.remove(tenant);
     waitingTenants.put(tenant, new Arrival(frameEnd, now));
-    deadline = Math.min(deadline, now + MAX_FRAME_DELAY_MILLIS);
+    boolean hasQuorum = waitingTenants.size() >= 2 * sendingTenants.size();
+    deadline = Math.min(deadline, now + (hasQuorum ? MAX_QUORUM_DELAY_MILLIS : MAX_FRAME_DELAY_MILLIS));
   }
 
   /**

@@ -40,6 +40,18 @@ class CommitPacerTest {
   }
 
   @Test
+  void twoThirdsOfTheTenantsWaitOnlyBrieflyForTheRest() {
+    TenantId gamma = new TenantId("gamma", 1);
+    pacer.recordFrame(gamma, 1_000, 1_000);
+    assertThat(pacer.claimCommit(1_000)).isTrue();
+
+    pacer.recordFrame(ACME, 1_750, 1_800);
+    assertThat(pacer.computeDelayMillis(1_800)).isEqualTo(CommitPacer.MAX_FRAME_DELAY_MILLIS);
+    pacer.recordFrame(gamma, 1_750, 1_810);
+    assertThat(pacer.computeDelayMillis(1_810)).isEqualTo(CommitPacer.MAX_QUORUM_DELAY_MILLIS);
+  }
+
+  @Test
   void silentTenantStopsDelayingCommits() {
     pacer.recordFrame(ACME, 4_000, 4_000);
     assertThat(pacer.claimCommit(4_000 + CommitPacer.MAX_FRAME_DELAY_MILLIS)).isTrue();
