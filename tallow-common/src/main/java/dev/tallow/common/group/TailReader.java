@@ -61,8 +61,17 @@ public final class TailReader {
    * earlier at a lost frame, which the next fold reports, and once it has {@code maxBytes}.
    */
   public UnfoldedLog readUnfoldedLog(TenantId tenant, long maxBytes) throws IOException {
+    return readUnfoldedLog(tenant, 0, maxBytes);
+  }
+
+  /**
+   * As {@link #readUnfoldedLog(TenantId, long)}, but the frames that end by {@code afterTime} may
+   * be omitted. The cost then follows the later ones, and not the length of the tail.
+   */
+  public UnfoldedLog readUnfoldedLog(TenantId tenant, long afterTime, long maxBytes)
+      throws IOException {
     while (true) {
-      Optional<UnfoldedLog> log = tryRead(tenant, maxBytes);
+      Optional<UnfoldedLog> log = tryRead(tenant, afterTime, maxBytes);
       if (log.isPresent()) {
         return log.get();
       }
@@ -70,7 +79,8 @@ public final class TailReader {
   }
 
   /** Returns nothing if a fold or a relocation has overtaken the read. */
-  private Optional<UnfoldedLog> tryRead(TenantId tenant, long maxBytes) throws IOException {
+  private Optional<UnfoldedLog> tryRead(TenantId tenant, long afterTime, long maxBytes)
+      throws IOException {
     Attachments attachments = catalog.refreshAttachments(tenant);
     List<LogFrame> frames = new ArrayList<>();
     List<Long> idleClockErrors = new ArrayList<>();
@@ -82,16 +92,16 @@ public final class TailReader {
       }
       GroupState state = logs.refreshState(attachment.log());
       Tail tail = state.findTail(attachment).orElse(null);
-      TailScan scan =
-          tail == null
-              ? null
-              : TailScan.readTail(
-                  logs,
-                  attachment,
-                  state,
-                  tail,
-                  remainingBytes,
-                  attachments.findSuccessorStart(attachment));
+      long maxTime = attachments.findSuccessorStart(attachment);
+      TailScan scan = null;
+      if (tail != null) {
+        TailScan.Suffix suffix =
+            TailScan.findSuffix(logs, attachment, state, tail, Math.min(afterTime, maxTime));
+        scan =
+            TailScan.readTail(
+                logs, suffix.attachment(), state, suffix.tail(), remainingBytes, maxTime);
+        remainingBytes -= scan.end().byteCount() - suffix.attachment().folded().byteCount();
+      }
       if ((scan == null || !scan.losses().isEmpty())
           && !catalog.refreshAttachments(tenant).equals(attachments)) {
         return Optional.empty();
@@ -102,7 +112,6 @@ public final class TailReader {
         }
         long end = (scan.losses().isEmpty() ? scan.end() : scan.losses().get(0).start()).time();
         scan.frames().stream().filter(frame -> frame.getTo() <= end).forEach(frames::add);
-        remainingBytes -= scan.end().byteCount() - attachment.folded().byteCount();
         to = end;
         Optional.ofNullable(tail.idleClockErrorMillis()).ifPresent(idleClockErrors::add);
       }

@@ -1,5 +1,6 @@
 package dev.tallow.common.group;
 
+import com.google.common.collect.Lists;
 import dev.tallow.common.format.LogFrame;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -77,6 +78,39 @@ record TailScan(List<LogFrame> frames, List<Loss> losses, TailPosition end, bool
     }
     return verifyChain(
         attachment.folded(), storedFrames, end.withTime(Math.min(end.time(), maxTime)), isPrefix);
+  }
+
+  /** A tail and its attachment, as if the frames before one of them were folded. */
+  record Suffix(Attachment attachment, Tail tail) {}
+
+  /**
+   * Returns a suffix that has every unfolded frame which ends after {@code time}, and at most about
+   * twice as many. The search reads no earlier pack.
+   */
+  static Suffix findSuffix(
+      GroupLogs logs, Attachment attachment, GroupState state, Tail tail, long time)
+      throws IOException {
+    TailPosition folded = attachment.folded();
+    long probedNumber = tail.end().frameCount();
+    for (Pack pack :
+        time > folded.time() ? Lists.reverse(state.listPacks(tail)) : List.<Pack>of()) {
+      for (PackIndex.Entry entry :
+          Lists.reverse(logs.getPacks().listEntries(attachment.log(), pack, attachment.tailId()))) {
+        if (entry.number() <= probedNumber && entry.number() > folded.frameCount()) {
+          Optional<TailPosition> start =
+              readFrame(logs, attachment, new Location(pack, entry), logs.openCipher(tail.tenant()))
+                  .map(StoredFrame::start)
+                  .filter(position -> folded.time() <= position.time() && position.time() <= time);
+          if (start.isPresent()) {
+            return new Suffix(
+                new Attachment(attachment.log(), attachment.tailId(), start.get()),
+                pack.kind() == Pack.Kind.SHARED ? tail.withFirstPack(pack.number()) : tail);
+          }
+          probedNumber = entry.number() - (tail.end().frameCount() - entry.number() + 1);
+        }
+      }
+    }
+    return new Suffix(attachment, tail);
   }
 
   private static Optional<StoredFrame> readFrame(

@@ -51,7 +51,7 @@ public final class CatalogCopy {
         heap.reserveBytes(MERGE_HEAP_FACTOR * MAX_UNFOLDED_BYTES)) {
       // The steps are read first, so that the frames include those that they have applied.
       List<byte[]> steps = source.getLog().readStandbySteps(source.getLog().refreshCommitted());
-      TailReader.UnfoldedLog unfolded = source.readUnfoldedLog(MAX_UNFOLDED_BYTES);
+      TailReader.UnfoldedLog unfolded = source.readUnfoldedLog(0, MAX_UNFOLDED_BYTES);
       // The state from which the frames were found: no other thread refreshes this catalog.
       CatalogState state = source.getLog().getCommitted();
       List<Segment> segments =

@@ -53,7 +53,7 @@ public interface TenantCatalog {
   void foldFrames() throws IOException;
 
   /** See {@link TailReader#readUnfoldedLog}. */
-  TailReader.UnfoldedLog readUnfoldedLog(long maxBytes) throws IOException;
+  TailReader.UnfoldedLog readUnfoldedLog(long afterTime, long maxBytes) throws IOException;
 
   /** Returns the directory of the tenant's objects; segment parts are named relative to it. */
   String getDirectory();

@@ -113,8 +113,8 @@ public final class TenantRepository implements TenantCatalog {
   }
 
   @Override
-  public TailReader.UnfoldedLog readUnfoldedLog(long maxBytes) throws IOException {
-    return tails.getReader().readUnfoldedLog(tenant, maxBytes);
+  public TailReader.UnfoldedLog readUnfoldedLog(long afterTime, long maxBytes) throws IOException {
+    return tails.getReader().readUnfoldedLog(tenant, afterTime, maxBytes);
   }
 
   /**

@@ -24,7 +24,7 @@ record UnfoldedSegments(List<Segment> folded, FrameParts frames) {
   /** Throws unless every write of {@code (from, to]} is found: a missing range is never idle. */
   static UnfoldedSegments locateCells(TenantCatalog catalog, long from, long to)
       throws IOException {
-    TailReader.UnfoldedLog tail = catalog.readUnfoldedLog(MAX_FRAME_BYTES);
+    TailReader.UnfoldedLog tail = catalog.readUnfoldedLog(from, MAX_FRAME_BYTES);
     List<Segment> folded = new ArrayList<>();
     long end = from;
     if (tail.from() > from) {

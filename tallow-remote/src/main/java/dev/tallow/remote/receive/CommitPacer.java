@@ -55,7 +55,8 @@ final class CommitPacer {
     sendingTenants.remove(tenant);
     waitingTenants.put(tenant, new Arrival(frameEnd, now));
     boolean hasQuorum = waitingTenants.size() >= 2 * sendingTenants.size();
-    deadline = Math.min(deadline, now + (hasQuorum ? MAX_QUORUM_DELAY_MILLIS : MAX_FRAME_DELAY_MILLIS));
+    deadline =
+        Math.min(deadline, now + (hasQuorum ? MAX_QUORUM_DELAY_MILLIS : MAX_FRAME_DELAY_MILLIS));
   }
 
   /**

@@ -94,11 +94,12 @@ final class LogFollower {
     return true;
   }
 
-  /** Whether later steps will find their frames in memory, and one read of the tail is cheap. */
-  private boolean canReadTail(CatalogState state, Step step) {
-    long windowEnd = context.getWindow().to();
-    return step.to() <= windowEnd
-        && windowEnd - step.from() <= MAX_UNFOLDED_LAG_MILLIS
+  /**
+   * Whether the step's frames are the last few of the tail. On a server that has just taken the
+   * tenant over, a fold would read each earlier frame from another server's packs.
+   */
+  private static boolean canReadTail(CatalogState state, Step step) {
+    return state.logEnd() - step.from() <= MAX_UNFOLDED_LAG_MILLIS
         && state.log().stream().filter(Segment::isUnfolded).mapToLong(Segment::getStoredBytes).sum()
             <= RepositoryTails.MAX_FOLD_BYTES;
   }
@@ -169,8 +170,8 @@ final class LogFollower {
   }
 
   /**
-   * Folds the frames of a step that are not in memory. Otherwise each such step reads the whole
-   * tail, as it must while the repository is full.
+   * Folds the frames of a step that are not in memory. Otherwise each such step reads the rest of
+   * the tail, as it must while the repository is full.
    */
   private void maybeFoldFrames(CatalogState state, Step step) {
     if (lacksFrames(state, step) && !canReadTail(state, step)) {

@@ -33,6 +33,22 @@ class GroupLogTest extends GroupLogFixture {
   }
 
   @Test
+  void readOfTheNewestFramesOnAnotherServerSkipsTheEarlierPacks() throws IOException {
+    for (long from = 10; from < 410; from += 10) {
+      first.commitRound(from);
+    }
+    TailReader reader = new TailReader(second.logs, second.catalog);
+    second.calls.clear();
+
+    TailReader.UnfoldedLog log = reader.readUnfoldedLog(ACME, 385, Long.MAX_VALUE);
+
+    assertThat(log.to()).isEqualTo(410);
+    assertThat(log.frames()).extracting(LogFrame::getTo).containsExactly(380L, 390L, 400L, 410L);
+    // The whole tail takes two for each of its 40 packs.
+    assertThat(second.calls).filteredOn("readUpTo"::equals).hasSizeLessThan(12);
+  }
+
+  @Test
   void foldKeepsTheClockErrorsOfStoredAndIdleFrames() throws IOException {
     first.commitRound(10);
     first.commitFrame(

@@ -14,6 +14,7 @@ import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
@@ -78,6 +79,7 @@ final class GroupChecks {
     boolean hadRecovered = simulation.hasRecovered();
     TailReader.UnfoldedLog log = source.readUnfoldedLog(tenant.id, Long.MAX_VALUE);
     requireWrites(tenant, log.from(), log.to(), TestFrames.readCells(log.frames()));
+    checkSuffix(tenant, source, log);
     long end = source.readLogEnd(tenant.id);
     boolean mayLackLog = simulation.swap.isDone() && (!hadRecovered || isStalled(tenant));
     require(
@@ -89,6 +91,20 @@ final class GroupChecks {
         log.to(),
         end);
     scheduler.count(log.frames().isEmpty() ? "read without frames" : "read with frames");
+  }
+
+  /** A reader of the later half of {@code whole} finds exactly its writes too. */
+  private void checkSuffix(GroupTenant tenant, TailReader source, TailReader.UnfoldedLog whole)
+      throws IOException {
+    long time = (whole.from() + whole.to()) / 2;
+    TailReader.UnfoldedLog suffix = source.readUnfoldedLog(tenant.id, time, Long.MAX_VALUE);
+    long from = Math.max(time, suffix.from());
+    if (from < suffix.to()) {
+      List<Cell> cells = new ArrayList<>(TestFrames.readCells(suffix.frames()));
+      cells.removeIf(cell -> cell.commitTime() <= from);
+      requireWrites(tenant, from, suffix.to(), cells);
+      scheduler.count(suffix.frames().size() < whole.frames().size() ? "suffix read" : "tail read");
+    }
   }
 
   private static boolean isStalled(GroupTenant tenant) {

@@ -39,6 +39,7 @@ class GroupLogSimulationTest {
               "gap CORRUPTION",
               "overtaken reader",
               "read with frames",
+              "suffix read",
               "fresh log");
     }
   }

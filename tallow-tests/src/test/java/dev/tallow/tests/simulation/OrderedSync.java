@@ -136,7 +136,8 @@ final class OrderedSync extends Invariant {
   }
 
   private List<Cell> readFrames(TenantId tenant, Segment unfolded) throws IOException {
-    TailReader.UnfoldedLog log = simulation.repository.open(tenant).readUnfoldedLog(Long.MAX_VALUE);
+    TailReader.UnfoldedLog log =
+        simulation.repository.open(tenant).readUnfoldedLog(0, Long.MAX_VALUE);
     require(
         log.from() <= unfolded.from() && log.to() >= unfolded.to(),
         "%s of %s has frames only for (%d, %d]",

@@ -61,7 +61,7 @@ final class GroupLogCase {
     List<Long> expectedTimes = LongStream.rangeClosed(2, FRAME_COUNT + 3).boxed().toList();
 
     TenantRepository reader = openRepository().open(TENANT);
-    assertThat(TestFrames.readCells(reader.readUnfoldedLog(Long.MAX_VALUE).frames()))
+    assertThat(TestFrames.readCells(reader.readUnfoldedLog(0, Long.MAX_VALUE).frames()))
         .extracting(Cell::commitTime)
         .isEqualTo(expectedTimes);
 
