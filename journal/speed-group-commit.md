@@ -47,7 +47,15 @@ So a pack is dropped whole if one of its tails has moved. `OverlappingCommitTest
 
 The [agents' detector](speed-slow-agent.md) decides. A second threshold was added, because a server with 62% of its CPU time had commits of four times the others'.
 
-SLOWTABLE
+| stopped | worst age, s: typical; maximum | worst standby lag, s | load |
+| --- | --- | --- | --- |
+| 2.9 s of every 3 | 1.0; 8.0 | 1.7; 14.4 | 277 |
+| 0.45 s of every 0.5 | 0.8; 6.1 | 1.5; 8.7 | 228 |
+| 0.95 s of every 1, two runs | maxima of 7.9 and 6.5 | maxima of 21.9 and 8.1 | 150 |
+| 0.2 s of every 0.3: nothing was late, and nothing moved | 0.8; 1.7 | 1.6; 3.2 | 207 |
+| all three, 0.45 s of every 0.6: nothing moved | 1.5; 5.9 | 3.5; 8.5 | 185 |
+
+These runs precede changes 4 and 6. The maxima are the seconds until the move. The return of the work cost 1 to 3 s, and once 8 s at a load of 234; that cause is unknown.
 
 The first version lifted its refusal for seconds at a time. It compared the other servers' presence records with a time after reading them, and a server that runs for 0.1 s in 3 needs longer for that than they last.
 
