@@ -2,6 +2,8 @@ package dev.tallow.remote.catalog;
 
 import com.google.common.collect.Range;
 import dev.tallow.common.model.Event;
+import dev.tallow.common.model.Gap;
+import dev.tallow.common.model.Segment;
 
 /**
  * Evidence that the standby's copy may be the only one with some writes. It ends with that copy.
@@ -27,10 +29,22 @@ public record CopyConflict(long copyTime, boolean mismatch, boolean accepted) {
 
   /**
    * Returns the range of the log that shows whether the primary still has the copy's writes. It
-   * must not expire before that is decided.
+   * must not expire before that is decided, nor before a load has looked for a conflict.
    */
-  public static Range<Long> getEvidenceRange(StandbyState standby) {
+  public static Range<Long> getEvidenceRange(CatalogState state) {
+    StandbyState standby = state.standby();
     CopyConflict conflict = standby.replica().conflict();
+    if (conflict == null && standby.phase() == StandbyState.Phase.NEEDS_BASELINE) {
+      // A copy that is ahead of the repository has applied log that the repository has lost.
+      long lossEnd =
+          state.log().stream()
+              .filter(
+                  entry -> entry.gap() != null && entry.gap().cause() == Gap.Cause.REPOSITORY_LOSS)
+              .mapToLong(Segment::to)
+              .max()
+              .orElse(0);
+      return Range.openClosed(Math.min(standby.watermark(), lossEnd), lossEnd);
+    }
     return conflict == null || conflict.accepted || conflict.copyTime == 0 || standby.isFinal()
         ? Range.openClosed(0L, 0L)
         : Range.openClosed(Math.min(standby.watermark(), conflict.copyTime - 1), conflict.copyTime);

@@ -186,7 +186,7 @@ final class Retention {
             .collect(Collectors.toSet());
     RangeSet<Long> needed = TreeRangeSet.create();
     needed.add(Range.greaterThan(state.standby().getRetainedFrom()));
-    needed.add(CopyConflict.getEvidenceRange(state.standby()));
+    needed.add(CopyConflict.getEvidenceRange(state));
     for (Backup backup : state.backups()) {
       Backup.Stored stored = backup.findStored().orElse(null);
       if (stored != null && anchorsWithLog.contains(backup.id())) {
@@ -286,7 +286,7 @@ final class Retention {
             .collect(Collectors.partitioningBy(segment -> segment.to() <= floor));
     update.setQuarantine(quarantine.withSegments(byExpiry.getOrDefault(false, List.of())));
     update.condemn(update.listObjectNames(byExpiry.getOrDefault(true, List.of())));
-    Range<Long> evidence = CopyConflict.getEvidenceRange(standby);
+    Range<Long> evidence = CopyConflict.getEvidenceRange(update.getState());
     if (!evidence.isEmpty()) {
       expireLogOutside(
           update, ImmutableRangeSet.unionOf(List.of(evidence, Range.greaterThan(floor))));

@@ -191,6 +191,18 @@ class ReloadGuardTest extends StandbyProtectionTestBase {
     assertCopyIsKept();
   }
 
+  @Test
+  void repositoryLossThatPrecedesTheFirstLoadAttemptNeedsNoOperator() throws Exception {
+    setStandby(Phase.NEEDS_BASELINE, 0, 0);
+    fencedEpoch = 9;
+    appendGap(Gap.Cause.REPOSITORY_LOSS, advanceStandby() + 1);
+    expireEarlierChain();
+    runApplier();
+    runApplier();
+
+    assertThat(getStandby().phase()).isEqualTo(Phase.BASELINING);
+  }
+
   private void expireEarlierChain() throws IOException {
     String earlierId = fixture.catalog.refresh().backups().get(0).id();
     fixture.completeFull();
