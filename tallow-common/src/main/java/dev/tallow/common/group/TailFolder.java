@@ -106,6 +106,11 @@ public final class TailFolder {
     boolean hasSuccessor = attachments.tails().size() > 1;
     long maxEnd = attachments.findSuccessorStart(attachment);
     GroupState state = logs.readFrameState(attachment.log(), GroupLogs.Freshness.CURRENT);
+    if (state.findTail(attachment).isEmpty()) {
+      // A writer reads its own log from memory, but an older copy of the repository may have the
+      // tail.
+      state = logs.refreshState(attachment.log());
+    }
     if (state.isOpen(attachment.tailId())
         && (hasSuccessor || state.findTail(attachment).isEmpty())) {
       // The group log has gone back. Its writer must not extend a tail that the catalog leaves.
