@@ -18,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileSystem;
@@ -35,8 +36,9 @@ import org.apache.hadoop.security.UserGroupInformation;
 import org.slf4j.LoggerFactory;
 
 /**
- * HDFS with short read timeouts, whose streams try a DataNode last if it has recently failed.
- * Hadoop's client remembers a failure only within one stream, so every file would time out again.
+ * HDFS with short read timeouts, whose streams try a DataNode last if it has recently failed or
+ * been slow. Hadoop's client remembers a failure only within one stream, so every file would time
+ * out again.
  */
 public final class ReplicaOrderingFileSystem extends FilterFileSystem {
   /** By default, the NameNode declares a silent DataNode dead after this time. */
@@ -87,9 +89,14 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
    * A file that had a block under construction when {@code blocks} were located.
    *
    * @param ticket lets all calls for that block's length share a connection
+   * @param lastReplica that of the last such call
    */
   private record GrowingFile(
-      String path, int bufferSize, LocatedBlocks blocks, UserGroupInformation ticket) {}
+      String path,
+      int bufferSize,
+      LocatedBlocks blocks,
+      UserGroupInformation ticket,
+      AtomicReference<String> lastReplica) {}
 
   private static final class GrowingStream extends HdfsDataInputStream {
     private final OrderingClient client;
@@ -121,11 +128,13 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
     private final Cache<String, Long> failureTimes =
         CacheBuilder.newBuilder().expireAfterWrite(FAILURE_RETENTION).build();
 
-    private final Configuration configuration;
+    private final SlowReplicas slowReplicas = new SlowReplicas();
+    private final Configuration dataNodeConfiguration;
 
     OrderingClient(URI uri, Configuration configuration) throws IOException {
       super(uri, configuration);
-      this.configuration = configuration;
+      this.dataNodeConfiguration =
+          DataNodeClient.deriveConfiguration(configuration, CONNECTION_IDLE_MILLIS);
       SuspectAvoidance.install(this, configuration);
     }
 
@@ -146,7 +155,12 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
       return new GrowingStream(
           stream.getWrappedStream(),
           this,
-          new GrowingFile(path, bufferSize, blocks, DataNodeClient.createTicket(last)));
+          new GrowingFile(
+              path,
+              bufferSize,
+              blocks,
+              DataNodeClient.createTicket(last),
+              new AtomicReference<>("")));
     }
 
     FSDataInputStream reopenStream(GrowingFile file) throws IOException {
@@ -168,8 +182,13 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
       }
       DatanodeInfo node = last.getLocations()[0];
       try (DataNodeClient replica =
-          new DataNodeClient(node, last, configuration, file.ticket(), CONNECTION_IDLE_MILLIS)) {
+          new DataNodeClient(node, last, dataNodeConfiguration, file.ticket())) {
+        long startNanos = System.nanoTime();
         long length = replica.readVisibleLength();
+        // The first call to a replica also connects.
+        if (file.lastReplica().getAndSet(node.getXferAddr()).equals(node.getXferAddr())) {
+          slowReplicas.recordLatency(node.getXferAddr(), System.nanoTime() - startNanos);
+        }
         if (length > 0) {
           last.getBlock().setNumBytes(length);
           return Optional.of(
@@ -239,7 +258,9 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
 
     private void sortReplicas(LocatedBlock block) {
       Map<DatanodeInfo, Long> ranks = new HashMap<>();
+      Map<DatanodeInfo, Long> slowRanks = new HashMap<>();
       for (DatanodeInfo node : block.getLocations()) {
+        slowRanks.put(node, slowReplicas.getRank(node.getXferAddr()));
         ranks.put(
             node,
             DataNodeMonitor.PROCESS.isSuspect(node)
@@ -247,7 +268,9 @@ public final class ReplicaOrderingFileSystem extends FilterFileSystem {
                 : failureTimes.asMap().getOrDefault(node.getXferAddr(), 0L));
       }
       SuspectAvoidance.sortReplicas(
-          block, Comparator.comparing(node -> ranks.getOrDefault(node, 0L)));
+          block,
+          Comparator.comparing((DatanodeInfo node) -> ranks.getOrDefault(node, 0L))
+              .thenComparing(node -> slowRanks.getOrDefault(node, 0L)));
     }
   }
 }

@@ -30,26 +30,24 @@ public final class DataNodeClient implements Closeable {
 
   public DataNodeClient(DatanodeInfo node, LocatedBlock block, Configuration siteConfiguration)
       throws IOException {
-    this(node, block, siteConfiguration, createTicket(block), SINGLE_USE_IDLE_MILLIS);
+    this(
+        node,
+        block,
+        deriveConfiguration(siteConfiguration, SINGLE_USE_IDLE_MILLIS),
+        createTicket(block));
   }
 
   /**
-   * Clients with the same {@code ticket} of {@link #createTicket} share a connection, which closes
-   * after {@code idleMillis} without a call.
+   * Clients with the same {@code ticket} of {@link #createTicket} share a connection.
+   *
+   * @param configuration a result of {@link #deriveConfiguration}
    */
   public DataNodeClient(
       DatanodeInfo node,
       LocatedBlock block,
-      Configuration siteConfiguration,
-      UserGroupInformation ticket,
-      int idleMillis)
+      Configuration configuration,
+      UserGroupInformation ticket)
       throws IOException {
-    Configuration configuration = new Configuration(siteConfiguration);
-    configuration.setInt(
-        CommonConfigurationKeysPublic.IPC_CLIENT_CONNECTION_MAXIDLETIME_KEY, idleMillis);
-    configuration.setInt(CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_KEY, 0);
-    configuration.setInt(
-        CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_KEY, 0);
     boolean usesHostname =
         configuration.getBoolean(
             HdfsClientConfigKeys.DFS_CLIENT_USE_DN_HOSTNAME,
@@ -65,6 +63,20 @@ public final class DataNodeClient implements Closeable {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("interrupted while creating a client of DataNode " + node);
     }
+  }
+
+  /**
+   * Returns a configuration whose connections close after {@code idleMillis} without a call. It
+   * copies every property under the lock of {@code siteConfiguration}, so frequent callers keep it.
+   */
+  public static Configuration deriveConfiguration(Configuration siteConfiguration, int idleMillis) {
+    Configuration configuration = new Configuration(siteConfiguration);
+    configuration.setInt(
+        CommonConfigurationKeysPublic.IPC_CLIENT_CONNECTION_MAXIDLETIME_KEY, idleMillis);
+    configuration.setInt(CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_KEY, 0);
+    configuration.setInt(
+        CommonConfigurationKeysPublic.IPC_CLIENT_CONNECT_MAX_RETRIES_ON_SOCKET_TIMEOUTS_KEY, 0);
+    return configuration;
   }
 
   /** Returns the identity that a DataNode expects with the token of {@code block}. */
