@@ -21,6 +21,7 @@ import dev.tallow.source.capture.Progress;
 import dev.tallow.source.capture.RequestedBarriers;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
+import dev.tallow.source.capture.ShardFollower;
 import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.Slice;
 import dev.tallow.source.capture.WalSource;
@@ -49,6 +50,9 @@ public final class CaptureService implements CaptureClock {
 
   /** A pass and a receipt wake the sequencer. This interval is for stalled and new tenants. */
   private static final Duration SEALER_INTERVAL = Duration.ofSeconds(1);
+
+  /** Half the timeout of {@link PeerService}. */
+  private static final Duration FEED_TIMEOUT = Duration.ofSeconds(1);
 
   private static final Duration CHECKPOINT_INTERVAL = Duration.ofSeconds(5);
   private static final Duration NAMESPACE_INTERVAL = Duration.ofSeconds(2);
@@ -136,8 +140,9 @@ public final class CaptureService implements CaptureClock {
           service.sequencer.refreshNamespaces();
           service.tenantCount = buffered.listTenants().size();
         });
+    // Tenants are in this order in a batch, so consecutive seals share its blocks.
     KeyedJob<String> sealing =
-        tasks.repeatForEach(
+        tasks.repeatInKeyOrder(
             "sequencer",
             () -> SEALER_INTERVAL,
             SEALER_THREADS,
@@ -152,7 +157,7 @@ public final class CaptureService implements CaptureClock {
                 buffered
                     .sortBySealRate(service.sequencer.listAdvancedTenants())
                     .forEach(sealing::wake));
-    context.storage().notifications().subscribe(Shards.DIRECTORY, topic -> waking.wake());
+    service.shards.listShards().forEach(shard -> service.startFollowing(shard, waking));
     buffered.setReleaseListener(sealing::wake);
     tasks.repeat(
         "watermarks", service::getInterval, new WatermarkTask(context, service.shards, buffered));
@@ -209,8 +214,8 @@ public final class CaptureService implements CaptureClock {
             context.ownership(),
             capture,
             collector,
-            new BatchSpiller(shards, shard, source, context.settings()));
-    PassSchedule schedule = new PassSchedule(this::getInterval, context.clock());
+            new BatchSpiller(shards, shard, source, context.settings(), sourceCalls));
+    PassSchedule schedule = new PassSchedule(this::getInterval, capture::readReferenceTime);
     Job passes =
         context
             .tasks()
@@ -230,6 +235,36 @@ public final class CaptureService implements CaptureClock {
             topic -> {
               if (schedule.requestBarrier()) {
                 passes.wake();
+              }
+            });
+  }
+
+  /** Wakes {@code waking} after each commit of {@code shard}, from its writer or from the spool. */
+  private void startFollowing(Shard shard, Job waking) {
+    Job reading =
+        context
+            .tasks()
+            .repeat(
+                "shard-reading-" + shard.getIndex(),
+                () -> MAX_POLL_INTERVAL,
+                () -> {
+                  shards.readRecent(shard);
+                  waking.wake();
+                });
+    context
+        .storage()
+        .notifications()
+        .subscribe(shard.getDirectory() + "/", topic -> reading.wake());
+    ShardFollower follower = new ShardFollower(shards, shard);
+    context
+        .tasks()
+        .repeat(
+            "shard-feed-" + shard.getIndex(),
+            () -> FEED_TIMEOUT,
+            () -> {
+              while (!Thread.currentThread().isInterrupted()
+                  && follower.fetchCommit(FEED_TIMEOUT)) {
+                waking.wake();
               }
             });
   }
@@ -274,7 +309,7 @@ public final class CaptureService implements CaptureClock {
         context.settings().get(), shards.getView().countServers(), tenantCount);
   }
 
-  BatchExchange getBatchExchange() {
+  public BatchExchange getBatchExchange() {
     return shards.getExchange();
   }
 

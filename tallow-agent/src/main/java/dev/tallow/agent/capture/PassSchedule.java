@@ -8,8 +8,9 @@ import java.time.InstantSource;
 import java.util.function.Supplier;
 
 /**
- * When one shard's passes start: at multiples of the interval, because the shard with the oldest
- * sample sets a tenant's resolved time, and at once for a barrier. Thread-safe.
+ * When one shard's passes start: at multiples of the interval on the reference clock, because the
+ * shard with the oldest sample sets a tenant's resolved time, and at once for a barrier.
+ * Thread-safe.
  */
 final class PassSchedule {
   private static final int BARRIER_PASS_COUNT = 2;

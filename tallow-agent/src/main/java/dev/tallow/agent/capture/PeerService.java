@@ -19,6 +19,7 @@ public final class PeerService implements PeerTransport, Closeable {
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
 
   private final PeerClient client = new PeerClient(TIMEOUT);
+  private final PeerClient pollClient = new PeerClient(TIMEOUT);
   private final PeerServer server;
   private final String address;
 
@@ -58,8 +59,14 @@ public final class PeerService implements PeerTransport, Closeable {
   }
 
   @Override
+  public byte[] poll(String holderAddress, byte[] request) throws IOException {
+    return pollClient.call(holderAddress, request);
+  }
+
+  @Override
   public void close() throws IOException {
-    try (client) {
+    try (client;
+        pollClient) {
       server.close();
     }
   }

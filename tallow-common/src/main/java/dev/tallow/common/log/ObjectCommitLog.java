@@ -1,6 +1,7 @@
 package dev.tallow.common.log;
 
 import dev.tallow.common.format.CborDocumentFormat;
+import dev.tallow.common.log.LogReplayer.Replay;
 import dev.tallow.common.store.CommitLog;
 import dev.tallow.common.store.CommitLog.StateMachine;
 import dev.tallow.common.store.CorruptObjectException;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
@@ -44,7 +46,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectCommitLog.class);
 
   /** A writer that falls further behind than this cannot learn the outcome of its commit. */
-  private static final int RECENT_ID_COUNT = 64;
+  static final int RECENT_ID_COUNT = 64;
 
   /** A commit on an older state is more likely to follow a rollback, and so to leave a stray. */
   private static final long MAX_UNLISTED_MILLIS = 2_000;
@@ -60,12 +62,14 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private final CommitCopies<S, C> copies;
   private final LogHistory<S, C> history;
   private final StrayDetector<S, C> strays;
+  private final LogReplayer<S, C> replayer;
   private final Set<ObjectStore.Entry> strayCheckpoints = new HashSet<>();
 
   private volatile @Nullable Checkpoint<S> cached;
   private ObjectStore.@Nullable Entry cachedFingerprint;
+  private volatile @Nullable ConfirmedCommit lastConfirmed;
 
-  /** The listing that confirmed {@code cached}; null after a failed attempt to commit. */
+  /** The listing that confirmed {@code cached}; null after a failed commit or an import. */
   private @Nullable TimedListing lastListing;
 
   /** One stored commit. {@code id} is random, and {@code parentId} is its predecessor's. */
@@ -94,9 +98,6 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
 
   private record TimedListing(LogListing listing, long time) {}
 
-  /** The {@code commits} that lead from {@code start} to {@code head}. */
-  private record Replay<S, C>(Checkpoint<S> start, List<Commit<C>> commits, Checkpoint<S> head) {}
-
   /** One create of a commit, and the state that it leads to. */
   private record Attempt<S>(Checkpoint<S> result, long parentId, byte[] content, boolean created) {}
 
@@ -112,9 +113,10 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     this.machine = machine;
     this.clock = clock;
     this.strays = new StrayDetector<>(files, machine, clock);
+    this.replayer = new LogReplayer<>(directory, files, machine, strays);
     this.trimmer = new LogTrimmer(store, directory, clock);
     this.copies = new CommitCopies<>(store, files, directory);
-    this.history = new LogHistory<>(createInitialCheckpoint(), this::applyCommit);
+    this.history = new LogHistory<>(createInitialCheckpoint(), replayer::applyCommit);
   }
 
   @Override
@@ -156,7 +158,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       byte[] content = files.encodeCommit(commit);
       // Applying the decoded form rejects a change that other processes could not replay.
       Commit<C> decoded = files.decodeCommit(version, content);
-      Checkpoint<S> next = applyCommit(head, decoded);
+      Checkpoint<S> next = replayer.applyCommit(head, decoded);
       boolean created;
       try {
         created =
@@ -224,10 +226,35 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   }
 
   @Override
+  public Optional<ConfirmedCommit> findLastConfirmedCommit() {
+    return Optional.ofNullable(lastConfirmed);
+  }
+
+  /**
+   * The cache is at most one import ahead of a listing. Commits that a rollback has removed can
+   * thus add no more to a refreshed state than one commit that was running during the refresh.
+   */
+  @Override
+  public synchronized void importCommit(ConfirmedCommit confirmed) throws IOException {
+    Checkpoint<S> head = cached;
+    if (head == null || lastListing == null || confirmed.version() != head.version() + 1) {
+      return;
+    }
+    Commit<C> commit = files.decodeCommit(confirmed.version(), confirmed.content());
+    if (commit.parentId() == head.getHeadId()) {
+      cached = replayer.applyCommit(head, commit);
+      history.addCommits(head, List.of(commit), confirmed.floor());
+      cachedFingerprint = confirmed.fingerprint();
+      lastListing = null;
+    }
+  }
+
+  @Override
   public synchronized void releaseState() {
     cached = null;
     cachedFingerprint = null;
     lastListing = null;
+    lastConfirmed = null;
     history.reset(createInitialCheckpoint());
   }
 
@@ -261,6 +288,11 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       return false;
     }
     updateCache(replay, listing);
+    if (machine.isCommittedOften()) {
+      lastConfirmed =
+          new ConfirmedCommit(
+              version, content, Objects.requireNonNull(cachedFingerprint), listing.getFloor());
+    }
     if (machine.isNewestCommitCopied()) {
       copies.storeCopy(version, content, listing);
     }
@@ -291,7 +323,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       Replay<S, C> replay = null;
       IOException failure = null;
       try {
-        replay = replayCommits(start == null ? readCheckpoint(listing) : start, listing);
+        replay = replayer.replayCommits(start == null ? readCheckpoint(listing) : start, listing);
       } catch (FileNotFoundException e) {
         failure = new CorruptObjectException(directory, "the log is incomplete: " + e.getMessage());
       } catch (CorruptObjectException e) {
@@ -355,51 +387,6 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     return checkpoint;
   }
 
-  private Replay<S, C> replayCommits(Checkpoint<S> start, LogListing listing) throws IOException {
-    if (!listing.isContiguous()) {
-      throw new CorruptObjectException(
-          directory,
-          "a commit between checkpoint %d and version %d is missing; put it back from a copy, or move the later commits away to continue from the state before it"
-              .formatted(listing.getFloor(), listing.getHeadVersion()));
-    }
-    Replay<S, C> replay = replayLinkedCommits(start, listing);
-    Checkpoint<S> head = replay.head();
-    if (head.version() < listing.getHeadVersion()) {
-      throw new CorruptObjectException(
-          files.getCommitName(head.version() + 1), "it does not follow version " + head.version());
-    }
-    return replay;
-  }
-
-  /** Applies commits up to the first that is missing or has another parent. */
-  private Replay<S, C> replayLinkedCommits(Checkpoint<S> start, LogListing listing)
-      throws IOException {
-    Checkpoint<S> head = start;
-    List<Commit<C>> commits = new ArrayList<>();
-    while (listing.commits().containsKey(head.version() + 1)) {
-      long version = head.version() + 1;
-      String name = files.getCommitName(version);
-      Commit<C> commit =
-          strays.isUnconfirmed(version)
-              ? files.findCommit(version).orElse(null)
-              : files.readCommit(version);
-      if (commit != null && commit.version() != version) {
-        throw new CorruptObjectException(name, "it holds version " + commit.version());
-      }
-      if (commit == null || commit.parentId() != head.getHeadId()) {
-        break;
-      }
-      try {
-        head = applyCommit(head, commit);
-      } catch (RuntimeException e) {
-        throw new CorruptObjectException(
-            name, "it does not apply to version " + head.version() + ": " + e);
-      }
-      commits.add(commit);
-    }
-    return new Replay<>(start, commits, head);
-  }
-
   /**
    * Writes a checkpoint at the newest stored commit that follows a missing object and is in {@code
    * history}. A stray commit is in no process's history. Returns false if there is no such commit.
@@ -427,7 +414,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     Checkpoint<S> valid;
     Long strayId;
     try {
-      valid = replayLinkedCommits(readCheckpoint(listing), listing).head();
+      valid = replayer.replayLinkedCommits(readCheckpoint(listing), listing).head();
       if (!strays.endsWithStrayCommits(listing, valid.version())) {
         return false;
       }
@@ -454,19 +441,6 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private boolean hasStrayCheckpoint(long version) {
     String name = files.getCheckpointName(version);
     return strayCheckpoints.stream().anyMatch(entry -> name.endsWith(entry.name()));
-  }
-
-  private Checkpoint<S> applyCommit(Checkpoint<S> head, Commit<C> commit) {
-    S state = head.state();
-    for (C change : commit.changes()) {
-      state = machine.apply(state, change);
-    }
-    List<Long> recentIds = new ArrayList<>(head.recentIds());
-    recentIds.add(commit.id());
-    if (recentIds.size() > RECENT_ID_COUNT) {
-      recentIds.remove(0);
-    }
-    return new Checkpoint<>(commit.version(), recentIds, state, commit.id());
   }
 
   private void updateCache(Replay<S, C> replay, LogListing listing) {

@@ -2,6 +2,7 @@ package dev.tallow.common.store;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -54,8 +55,30 @@ public interface CommitLog<S, C> {
    */
   default void checkpointIfDue() throws IOException {}
 
+  /**
+   * Returns this instance's last commit, if {@link StateMachine#isCommittedOften}. Never blocks.
+   */
+  default Optional<ConfirmedCommit> findLastConfirmedCommit() {
+    return Optional.empty();
+  }
+
+  /**
+   * Applies another process's {@link #findLastConfirmedCommit} to the cached state, without reading
+   * storage. Does nothing unless it directly follows a state that storage has confirmed.
+   */
+  default void importCommit(ConfirmedCommit commit) throws IOException {}
+
   /** Frees the memory of the cached state. The next use reads storage, as after a restart. */
   default void releaseState() {}
+
+  /**
+   * A durable commit, with what its writer's listing showed afterwards.
+   *
+   * @param fingerprint the commit's entry
+   * @param floor the version of the newest checkpoint
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record ConfirmedCommit(long version, byte[] content, ObjectStore.Entry fingerprint, long floor) {}
 
   /** A state and the number of commits that produced it. */
   record Versioned<S>(long version, S state) {}

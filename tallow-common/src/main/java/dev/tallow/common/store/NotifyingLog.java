@@ -5,6 +5,7 @@ import dev.tallow.common.work.Ownership;
 import java.io.IOException;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.regex.Matcher;
@@ -66,6 +67,16 @@ final class NotifyingLog<S, C> implements CommitLog<S, C> {
   @Override
   public void checkpointIfDue() throws IOException {
     log.checkpointIfDue();
+  }
+
+  @Override
+  public Optional<ConfirmedCommit> findLastConfirmedCommit() {
+    return log.findLastConfirmedCommit();
+  }
+
+  @Override
+  public void importCommit(ConfirmedCommit commit) throws IOException {
+    log.importCommit(commit);
   }
 
   @Override

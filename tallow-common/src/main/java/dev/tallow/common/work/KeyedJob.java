@@ -11,6 +11,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,7 +38,7 @@ public final class KeyedJob<K> {
 
   private final String name;
   private final Stalls stalls;
-  private final Executor workers;
+  private final BiConsumer<K, Runnable> workers;
   private final ScheduledExecutorService timer;
   private final TaskRunner.KeyedTask<K> task;
   private final Map<K, Schedule> schedules = new HashMap<>();
@@ -65,6 +66,15 @@ public final class KeyedJob<K> {
       String name,
       Stalls stalls,
       Executor workers,
+      ScheduledExecutorService timer,
+      TaskRunner.KeyedTask<K> task) {
+    this(name, stalls, (key, pass) -> workers.execute(pass), timer, task);
+  }
+
+  KeyedJob(
+      String name,
+      Stalls stalls,
+      BiConsumer<K, Runnable> workers,
       ScheduledExecutorService timer,
       TaskRunner.KeyedTask<K> task) {
     this.name = name;
@@ -126,7 +136,7 @@ public final class KeyedJob<K> {
       schedule.state = State.WOKEN;
     } else if (schedule.state == State.IDLE) {
       try {
-        workers.execute(() -> runPass(key, schedule));
+        workers.accept(key, () -> runPass(key, schedule));
         schedule.state = State.QUEUED;
         schedule.endTiming = passTimer.get();
       } catch (RejectedExecutionException e) {

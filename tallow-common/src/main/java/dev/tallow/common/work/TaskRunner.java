@@ -78,6 +78,22 @@ public final class TaskRunner implements Closeable {
   }
 
   /**
+   * As {@link #repeatForEach}, but passes that wait for a thread start in the order of their keys.
+   */
+  public <K extends Comparable<K>> KeyedJob<K> repeatInKeyOrder(
+      String name,
+      Supplier<Duration> interval,
+      int threadCount,
+      KeySource<K> keys,
+      KeyedTask<K> task) {
+    SweepExecutor<K> workers =
+        new SweepExecutor<>(newExecutor(name + "-worker", threadCount), threadCount);
+    KeyedJob<K> job = new KeyedJob<>(name, stalls, workers::execute, timer, task);
+    repeat(name, interval, () -> job.pollKeys(keys.listKeys()));
+    return job;
+  }
+
+  /**
    * Returns an executor that uses up to {@code threadCount} threads, and stops with this runner.
    */
   public ExecutorService newExecutor(String name, int threadCount) {

@@ -1,5 +1,6 @@
 package dev.tallow.source.capture;
 
+import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Futures;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
@@ -28,7 +29,10 @@ import org.jspecify.annotations.Nullable;
  * memory that can be replayed and fit, and stores the others.
  */
 final class BatchBuilder implements AutoCloseable {
-  private static final int MAX_CONCURRENT_WRITES = 3;
+  /** Running writes hold at most the heap of this many batches that do not compress. */
+  private static final int MAX_WRITING_BATCH_COUNT = 3;
+
+  private static final int MAX_CONCURRENT_WRITES = 8;
 
   /** The reads of one live pass end within this time of each other. */
   private static final long MAX_SLICE_SKEW_MILLIS = 2000;
@@ -57,6 +61,7 @@ final class BatchBuilder implements AutoCloseable {
 
   private long storedBytes;
 
+  private long openStartBytes;
   private long openRawBytes;
   private int sliceCount;
 
@@ -178,7 +183,11 @@ final class BatchBuilder implements AutoCloseable {
   /** Starts to store the open batch if it is nearly full. */
   void maybeStoreBatch() throws IOException {
     if (getOpenSpaceBytes() <= budget.batchBytes() / 4) {
-      awaitWrites(MAX_CONCURRENT_WRITES - 1);
+      long fittingCount =
+          MAX_WRITING_BATCH_COUNT * budget.batchBytes() / Math.max(1, storedBytes - openStartBytes);
+      awaitWrites(
+          (int) Longs.constrainToRange(fittingCount, MAX_WRITING_BATCH_COUNT, MAX_CONCURRENT_WRITES)
+              - 1);
       startWrite();
     }
   }
@@ -244,6 +253,7 @@ final class BatchBuilder implements AutoCloseable {
       }
     }
     tenants.clear();
+    openStartBytes = storedBytes;
     openRawBytes = 0;
     List<HeldBatch.ReadRange> ranges = openReads.orElse(List.of());
     openReads = Optional.of(new ArrayList<>());

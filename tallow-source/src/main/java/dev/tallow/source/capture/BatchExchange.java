@@ -5,6 +5,8 @@ import com.google.common.io.ByteStreams;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.crypto.MessageCipher;
+import dev.tallow.common.store.DocumentFormat;
+import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Backoff;
 import dev.tallow.common.work.Notifications;
 import java.io.ByteArrayInputStream;
@@ -14,7 +16,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Holds this agent's batches in memory, serves them to the other agents, and reads theirs. An agent
- * that cannot read a batch asks its holder to store its batches for a while. Thread-safe.
+ * that cannot read a batch asks its holder to store its batches for a while. It also carries the
+ * shards' {@link CommitFeed}s. Thread-safe.
  */
 public final class BatchExchange {
   private static final Logger LOG = LoggerFactory.getLogger(BatchExchange.class);
@@ -34,6 +39,8 @@ public final class BatchExchange {
       new Backoff(Duration.ofSeconds(15), Duration.ofHours(1));
 
   private final BatchMemory memory = new BatchMemory();
+  private final Map<String, CommitFeed> feedsByShard = new ConcurrentHashMap<>();
+  private final DocumentFormat documents;
   private final Notifications notifications;
   private final Supplier<Settings> settings;
   private final String key = MessageCipher.generateKey();
@@ -43,8 +50,9 @@ public final class BatchExchange {
 
   private record Connection(PeerTransport transport, InstantSource clock) {}
 
-  BatchExchange(Notifications notifications, Supplier<Settings> settings) {
-    this.notifications = notifications;
+  BatchExchange(Storage storage, Supplier<Settings> settings) {
+    this.documents = storage.documents();
+    this.notifications = storage.notifications();
     this.settings = settings;
   }
 
@@ -106,21 +114,8 @@ public final class BatchExchange {
 
   /** Reads from the holder. No failure means that the cells are lost, since the WALs have them. */
   byte[] fetchRange(HeldBatch batch, int offset, int length) throws IOException {
-    Connection current = connection;
-    MessageCipher cipher = new MessageCipher(batch.holder().key());
-    ByteArrayDataOutput request = ByteStreams.newDataOutput();
-    request.writeUTF(batch.name());
-    request.writeInt(offset);
-    request.writeInt(length);
     try {
-      if (current == null) {
-        throw new IOException("this process has no connection to other agents");
-      }
-      byte[] reply =
-          current
-              .transport()
-              .call(batch.holder().address(), cipher.encrypt(REQUEST_NAME, request.toByteArray()));
-      byte[] content = cipher.decrypt(batch.name() + "@" + offset, reply);
+      byte[] content = callPeer(batch.holder(), batch.name(), offset, length, getTransport()::call);
       if (content.length == length) {
         return content;
       }
@@ -132,14 +127,65 @@ public final class BatchExchange {
     throw new IOException("%s no longer holds %s".formatted(batch.holder(), batch.name()));
   }
 
+  void serveFeed(Shard shard) {
+    feedsByShard.put(shard.getDirectory(), shard.getFeed());
+  }
+
+  /** Whether {@code holder} is another process, which this one can call. */
+  boolean isPeer(HeldBatch.Holder holder) {
+    return connection != null && !holder.key().equals(key);
+  }
+
+  /**
+   * Calls {@link CommitFeed#waitForEntry} of {@code writer}. Release 0.5.0 has none, so it fails.
+   */
+  CommitFeed.Entry fetchCommit(
+      HeldBatch.Holder writer, String shardDirectory, int knownSequence, Duration timeout)
+      throws IOException {
+    byte[] reply =
+        callPeer(
+            writer, shardDirectory, knownSequence, (int) timeout.toMillis(), getTransport()::poll);
+    return documents.decode(shardDirectory, reply, CommitFeed.Entry.class);
+  }
+
+  private PeerTransport getTransport() throws IOException {
+    Connection current = connection;
+    if (current == null) {
+      throw new IOException("this process has no connection to other agents");
+    }
+    return current.transport();
+  }
+
+  private interface PeerCall {
+    byte[] call(String address, byte[] request) throws IOException;
+  }
+
+  /** A request is a batch with an offset and a length, or a shard with a sequence and a timeout. */
+  private static byte[] callPeer(
+      HeldBatch.Holder peer, String name, int position, int limit, PeerCall call)
+      throws IOException {
+    MessageCipher cipher = new MessageCipher(peer.key());
+    ByteArrayDataOutput request = ByteStreams.newDataOutput();
+    request.writeUTF(name);
+    request.writeInt(position);
+    request.writeInt(limit);
+    byte[] reply = call.call(peer.address(), cipher.encrypt(REQUEST_NAME, request.toByteArray()));
+    return cipher.decrypt(name + "@" + position, reply);
+  }
+
   /** Answers a {@link PeerTransport#call}; fails if the caller lacks this agent's key. */
   public byte[] serveRequest(byte[] request) throws IOException {
     MessageCipher cipher = new MessageCipher(key);
     DataInput input =
         new DataInputStream(new ByteArrayInputStream(cipher.decrypt(REQUEST_NAME, request)));
     String name = input.readUTF();
-    int offset = input.readInt();
-    return cipher.encrypt(
-        name + "@" + offset, memory.readRange(name, offset, input.readInt()).orElse(new byte[0]));
+    int position = input.readInt();
+    int limit = input.readInt();
+    CommitFeed feed = feedsByShard.get(name);
+    byte[] reply =
+        feed == null
+            ? memory.readRange(name, position, limit).orElse(new byte[0])
+            : documents.encode(feed.waitForEntry(position, Duration.ofMillis(limit)));
+    return cipher.encrypt(name + "@" + position, reply);
   }
 }

@@ -5,6 +5,7 @@ import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +23,10 @@ final class BatchMemory {
   private static final int CHUNK_BYTES = 64 << 10;
 
   private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+  /** Stands for a chunk that no slice needs any more. A reader's block may still span it. */
+  private final ByteBuffer freedChunk = ByteBuffer.allocate(CHUNK_BYTES);
+
   private final Map<String, List<ByteBuffer>> chunksByBatch = new HashMap<>();
   private final Deque<ByteBuffer> idleChunks = new ArrayDeque<>();
   private volatile long usedBytes;
@@ -73,8 +78,14 @@ final class BatchMemory {
   }
 
   private void recycleChunks(List<ByteBuffer> chunks) {
-    chunks.forEach(idleChunks::push);
-    usedBytes -= (long) chunks.size() * CHUNK_BYTES;
+    chunks.forEach(this::recycleChunk);
+  }
+
+  private void recycleChunk(ByteBuffer chunk) {
+    if (chunk.isDirect()) {
+      idleChunks.push(chunk);
+      usedBytes -= CHUNK_BYTES;
+    }
   }
 
   /** A bulk transfer between a buffer, at an absolute index, and an array. */
@@ -112,6 +123,37 @@ final class BatchMemory {
 
   boolean hasBatch(String name) {
     return readRange(name, 0, 0).isPresent();
+  }
+
+  /**
+   * Frees the chunks of a batch that none of {@code extents} overlaps, so that a stalled tenant
+   * does not keep the others' cells in memory. Removes the batch if an extent needs a freed chunk,
+   * as after a rollback of the spool.
+   */
+  void retainExtents(String name, List<Slice.Extent> extents) {
+    BitSet needed = new BitSet();
+    for (Slice.Extent extent : extents) {
+      needed.set(
+          extent.offset() / CHUNK_BYTES,
+          IntMath.divide(extent.offset() + extent.length(), CHUNK_BYTES, RoundingMode.CEILING));
+    }
+    lock.writeLock().lock();
+    try {
+      List<ByteBuffer> chunks = chunksByBatch.getOrDefault(name, List.of());
+      boolean isIncomplete = false;
+      for (int index = 0; index < chunks.size(); index++) {
+        if (needed.get(index)) {
+          isIncomplete |= !chunks.get(index).isDirect();
+        } else {
+          recycleChunk(chunks.set(index, freedChunk));
+        }
+      }
+      if (isIncomplete) {
+        removeBatches(name::equals);
+      }
+    } finally {
+      lock.writeLock().unlock();
+    }
   }
 
   void removeBatches(Predicate<String> isUnused) {

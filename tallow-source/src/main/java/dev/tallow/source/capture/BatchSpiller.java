@@ -4,6 +4,7 @@ import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.LogStage;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,8 +14,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +33,8 @@ public final class BatchSpiller {
   /** Added to two seal intervals, within which a tenant that is not stalled is collected. */
   private static final long HOLD_MARGIN_MILLIS = 5_000;
 
+  private static final int MAX_CONCURRENT_WRITES = 4;
+
   private static final Gap UNREPLAYABLE =
       new Gap(
           Gap.Cause.CAPTURE_LOSS,
@@ -37,9 +43,17 @@ public final class BatchSpiller {
   private final Shards shards;
   private final Shard shard;
   private final BatchReplay replay;
+  private final Executor writers;
   private final Supplier<Settings> settings;
 
   public BatchSpiller(Shards shards, Shard shard, WalSource source, Supplier<Settings> settings) {
+    this(shards, shard, source, settings, Runnable::run);
+  }
+
+  /** Batches are written concurrently on {@code writers}. */
+  public BatchSpiller(
+      Shards shards, Shard shard, WalSource source, Supplier<Settings> settings, Executor writers) {
+    this.writers = writers;
     this.shards = shards;
     this.shard = shard;
     this.replay = new BatchReplay(source);
@@ -72,12 +86,14 @@ public final class BatchSpiller {
     }
     long startNanos = System.nanoTime();
     ShardState state = shard.getState();
+    retainSlices(state);
     ShardBudget budget = shards.getBudget();
     long freeBytes = budget.totalBytes() - shard.deleteUnusedBatches(state);
     List<Slice> removed = new ArrayList<>();
     List<Slice> added = new ArrayList<>();
     List<Slice> unwritten = new ArrayList<>();
     List<Shard.Content> contents = new ArrayList<>();
+    List<Callable<List<Slice>>> writes = new ArrayList<>();
     for (HeldBatch batch : listBatches(state, getMaxHoldMillis() / 2)) {
       List<Slice> slices =
           state.slices().stream()
@@ -100,10 +116,15 @@ public final class BatchSpiller {
         }
       }
       if (sumBytes(unwritten) >= budget.batchBytes()) {
-        added.addAll(storeSlices(state, unwritten, contents));
+        writes.add(prepareWrite(state, unwritten, contents));
+      }
+      if (writes.size() == MAX_CONCURRENT_WRITES) {
+        IoFutures.callAll(writes, writers).forEach(added::addAll);
+        writes.clear();
       }
     }
-    added.addAll(storeSlices(state, unwritten, contents));
+    writes.add(prepareWrite(state, unwritten, contents));
+    IoFutures.callAll(writes, writers).forEach(added::addAll);
     if (!removed.isEmpty()) {
       Set<String> removedIds = removed.stream().map(Slice::id).collect(Collectors.toSet());
       shard.commit(state, new ShardChange.Replace(removedIds, added, Map.of()));
@@ -139,25 +160,35 @@ public final class BatchSpiller {
     return Slice.abandon(List.of(slice), gap);
   }
 
-  /** Returns the slices with their new extents, and clears both arguments. */
-  private List<Slice> storeSlices(
-      ShardState state, List<Slice> slices, List<Shard.Content> contents) throws IOException {
-    Iterator<Slice.Extent> extents = shard.writeBatch(state, contents).iterator();
-    List<Slice> stored = new ArrayList<>();
-    slices.forEach(slice -> stored.add(Slice.merge(List.of(slice), extents.next(), null)));
+  /** Returns a call that yields the slices with their new extents, and clears both arguments. */
+  private Callable<List<Slice>> prepareWrite(
+      ShardState state, List<Slice> slices, List<Shard.Content> contents) {
+    List<Slice> batchSlices = List.copyOf(slices);
+    List<Shard.Content> batchContents = List.copyOf(contents);
     slices.clear();
     contents.clear();
-    return stored;
+    return () -> {
+      Iterator<Slice.Extent> extents = shard.writeBatch(state, batchContents).iterator();
+      List<Slice> stored = new ArrayList<>();
+      batchSlices.forEach(slice -> stored.add(Slice.merge(List.of(slice), extents.next(), null)));
+      return stored;
+    };
   }
 
-  /** Frees the memory of the batches that the shard no longer has. No pass of it may be running. */
+  /** Frees the memory of the slices that the shard no longer has. No pass of it may be running. */
   public void releaseMemory() throws IOException {
-    Set<String> names =
-        shard.getState().heldBatches().stream().map(HeldBatch::name).collect(Collectors.toSet());
-    shards
-        .getExchange()
-        .getMemory()
-        .removeBatches(name -> shard.ownsBatch(name) && !names.contains(name));
+    retainSlices(shard.getState());
+  }
+
+  private void retainSlices(ShardState state) {
+    Map<String, List<Slice.Extent>> extentsByBatch =
+        state.slices().stream()
+            .flatMap(slice -> Stream.ofNullable(slice.extent()))
+            .filter(HeldBatch::isHeld)
+            .collect(Collectors.groupingBy(Slice.Extent::batch));
+    BatchMemory memory = shards.getExchange().getMemory();
+    memory.removeBatches(name -> shard.ownsBatch(name) && !extentsByBatch.containsKey(name));
+    extentsByBatch.forEach(memory::retainExtents);
   }
 
   private static Slice.Extent getExtent(Slice slice) {

@@ -27,13 +27,15 @@ public final class CaptureView {
   private record ShardIndex(
       ShardState state,
       Supplier<Map<String, List<Slice>>> slicesByTenant,
-      Supplier<Long> batchBytes) {
+      Supplier<Long> batchBytes,
+      Supplier<Integer> storedBatchCount) {
     ShardIndex(ShardState state) {
       this(
           state,
           Suppliers.memoize(
               () -> state.slices().stream().collect(Collectors.groupingBy(Slice::tenant))),
-          Suppliers.memoize(state::getBatchBytes));
+          Suppliers.memoize(state::getBatchBytes),
+          Suppliers.memoize(() -> state.getBatchSizes().size() - state.heldBatches().size()));
     }
   }
 
@@ -194,6 +196,10 @@ public final class CaptureView {
 
   public long getLargestShardBytes() {
     return streamBatchBytes().max().orElseThrow();
+  }
+
+  public int countStoredBatches() {
+    return indexes.stream().mapToInt(index -> index.storedBatchCount().get()).sum();
   }
 
   /** Returns the most bytes of held batches that one agent has. */

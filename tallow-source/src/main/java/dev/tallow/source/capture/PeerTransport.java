@@ -9,4 +9,9 @@ public interface PeerTransport {
 
   /** Returns the result of {@link BatchExchange#serveRequest}, or fails within a few seconds. */
   byte[] call(String address, byte[] request) throws IOException;
+
+  /** As {@link #call}, for a reply that the peer may delay by a second. It fails no other call. */
+  default byte[] poll(String address, byte[] request) throws IOException {
+    return call(address, request);
+  }
 }

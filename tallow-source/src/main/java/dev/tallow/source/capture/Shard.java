@@ -5,6 +5,7 @@ import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Longs;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CommitLog;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import java.io.IOException;
@@ -12,6 +13,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAccumulator;
 import java.util.function.BooleanSupplier;
@@ -26,6 +29,7 @@ public final class Shard {
   private final String directory;
   private final String batchDirectory;
   private final BatchExchange exchange;
+  private final CommitFeed feed = new CommitFeed();
   private final LongAccumulator maxSampleTime = new LongAccumulator(Math::max, 0);
 
   /** The cells of one slice, as consecutive pieces that decompress to {@code rawLength} bytes. */
@@ -47,11 +51,17 @@ public final class Shard {
     this.index = index;
     this.objects = storage.objects();
     this.log = storage.logs().open(directory + "/log", new ShardMachine(budget));
+
     this.batchDirectory = directory + "/batches";
   }
 
   public int getIndex() {
     return index;
+  }
+
+  /** Returns the directory, which is also the prefix of the topic that notifies of its commits. */
+  public String getDirectory() {
+    return directory;
   }
 
   public ShardState getState() throws IOException {
@@ -73,6 +83,14 @@ public final class Shard {
     return log.refresh().state();
   }
 
+  CommitFeed getFeed() {
+    return feed;
+  }
+
+  void importCommit(CommitLog.ConfirmedCommit commit) throws IOException {
+    log.importCommit(commit);
+  }
+
   /** The shard's owner calls this every few seconds, on another thread than its passes. */
   public void checkpointIfDue() throws IOException {
     log.checkpointIfDue();
@@ -80,11 +98,11 @@ public final class Shard {
 
   /** Commits {@code change} unless another followed {@code base}; returns the newest state. */
   public ShardState commit(ShardState base, ShardChange change) throws IOException {
-    return commitIf(base, change, () -> true).state();
+    return commitIf(base, List.of(change), () -> true).state();
   }
 
   /** As {@link #commit}, if {@code condition} holds after the current state has been read. */
-  CommitResult commitIf(ShardState base, ShardChange change, BooleanSupplier condition)
+  CommitResult commitIf(ShardState base, List<ShardChange> changes, BooleanSupplier condition)
       throws IOException {
     // The last run of the decision determines the outcome.
     AtomicBoolean applied = new AtomicBoolean();
@@ -96,9 +114,12 @@ public final class Shard {
                   // A refusal on the cached state is followed by another run, and must stand.
                   refused.set(refused.get() || (isCurrent && !condition.getAsBoolean()));
                   applied.set(isCurrent && !refused.get());
-                  return applied.get() ? List.of(change) : List.of();
+                  return applied.get() ? changes : List.of();
                 })
             .state();
+    if (applied.get()) {
+      log.findLastConfirmedCommit().ifPresent(feed::publishCommit);
+    }
     return new CommitResult(newest, applied.get());
   }
 
@@ -178,17 +199,27 @@ public final class Shard {
    * @return the stored bytes that remain, uncommitted batches included
    */
   public long deleteUnusedBatches(ShardState state) throws IOException {
+    return deleteUnusedBatches(state, Runnable::run);
+  }
+
+  long deleteUnusedBatches(ShardState state, Executor executor) throws IOException {
+    List<Callable<String>> deletions = new ArrayList<>();
     Set<String> referenced = state.getBatchSizes().keySet();
     long usedBytes = 0;
     for (ObjectStore.Entry entry : objects.list(batchDirectory)) {
       String name = batchDirectory + "/" + entry.name();
       long revision = Long.parseLong(entry.name().substring(0, entry.name().indexOf('-')));
       if (revision < state.revision() && !referenced.contains(name)) {
-        objects.delete(name);
+        deletions.add(
+            () -> {
+              objects.delete(name);
+              return name;
+            });
       } else {
         usedBytes += entry.size();
       }
     }
+    IoFutures.callAll(deletions, executor);
     return usedBytes;
   }
 }

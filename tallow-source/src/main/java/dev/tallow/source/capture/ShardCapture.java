@@ -1,16 +1,21 @@
 package dev.tallow.source.capture;
 
+import com.google.common.collect.MapDifference;
+import com.google.common.collect.Maps;
+import com.google.common.util.concurrent.Futures;
 import dev.tallow.common.work.LogStage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.Stalls;
 import java.io.IOException;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 
 /**
  * Moves the WAL entries of one shard's servers into batches. Any number of processes may run it for
@@ -46,21 +51,31 @@ public final class ShardCapture {
   private final Map<String, Map<String, WalPosition>> released = new ConcurrentHashMap<>();
 
   private Optional<BatchUsage> usage = Optional.empty();
+  private Future<?> lastRelease = Futures.immediateVoidFuture();
   private boolean wasIdle;
 
   private long lastCommitTime;
   private long lastPass;
   private long minLossEndTime;
   private boolean lastPassDiscarded;
+  private volatile long referenceOffsetMillis;
 
   /** The bytes of the stored batches at {@code state}, {@code passCount} passes after a listing. */
   private record BatchUsage(ShardState state, long storedBytes, int passCount) {
+    /** A listing is due once {@code next} has freed a stored batch. */
     BatchUsage addPass(ShardState next) {
+      MapDifference<String, Integer> batches =
+          Maps.difference(getStoredSizes(state), getStoredSizes(next));
       long addedBytes =
-          next.getBatchBytes()
-              - next.getHeldBytes()
-              - (state.getBatchBytes() - state.getHeldBytes());
-      return new BatchUsage(next, storedBytes + addedBytes, passCount + 1);
+          batches.entriesOnlyOnRight().values().stream().mapToLong(Integer::longValue).sum();
+      return new BatchUsage(
+          next,
+          storedBytes + addedBytes,
+          batches.entriesOnlyOnLeft().isEmpty() ? passCount + 1 : PASSES_PER_LISTING);
+    }
+
+    private static Map<String, Integer> getStoredSizes(ShardState state) {
+      return Maps.filterKeys(state.getBatchSizes(), name -> !name.contains(HeldBatch.DIRECTORY));
     }
   }
 
@@ -96,6 +111,10 @@ public final class ShardCapture {
   }
 
   public Outcome runOnce() throws IOException, InterruptedException {
+    return runOnce(RemovalSource.NONE);
+  }
+
+  public Outcome runOnce(RemovalSource removals) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
     long startTime = clock.millis();
     // A commit reads the log again, so an outdated base only fails the pass. The age of a cached
@@ -104,11 +123,7 @@ public final class ShardCapture {
         wasIdle && Math.abs(startTime - lastCommitTime) < MAX_UNCONFIRMED_PASS_MILLIS / 2;
     long baseTime = reusesBase ? lastCommitTime : startTime;
     ShardState base = reusesBase ? shard.getRecent() : shard.refresh();
-    if (base.pass() == 0 || base.pass() < lastPass) {
-      shards.restoreLayout();
-      released.clear();
-    }
-    lastPass = base.pass();
+    checkForRollback(base);
     wasIdle = false;
     BatchUsage baseUsage = measureUsage(base);
     // A held batch may have to be stored, so it counts too.
@@ -121,6 +136,7 @@ public final class ShardCapture {
     }
     base = acquired.get();
     ClockOffset reference = referenceClock.measureOffset();
+    referenceOffsetMillis = reference.millis();
     // Following the newest shard keeps the shards together when one agent's clock is wrong.
     long minSampleTime = Math.max(base.sampleTime() + 1, shards.getView().getSampleTime());
     if (rolledBack) {
@@ -156,9 +172,12 @@ public final class ShardCapture {
     }
     lastCommitTime = clock.millis();
 
-    Shard.CommitResult result = writer.commitPass(base, change, () -> admitPass(pass, baseTime));
+    Shard.CommitResult result =
+        writer.commitPass(
+            base, change, removals.pollRemoval(base), () -> admitPass(pass, baseTime));
 
     if (result.applied()) {
+      removals.recordCommit(result.state());
       pendingSamples.recordCommit(base.pass() + 1);
       wasIdle = usedBytes == 0 && change.walBytes() == 0 && result.state().getBatchBytes() == 0;
       usage = Optional.of(baseUsage.addPass(result.state()));
@@ -167,12 +186,23 @@ public final class ShardCapture {
     if (pass.isOutOfSpace()) {
       return Outcome.OUT_OF_SPACE;
     }
-    return change.walBytes() > 0
-            && result.state().isBacklogged()
-            && budget.hasSpaceForPass(usedBytes)
-            && !passClock.isAtLeadLimit()
+    boolean hasBacklog = change.walBytes() > 0 && result.state().isBacklogged();
+    return hasBacklog && budget.hasSpaceForPass(usedBytes) && !passClock.isAtLeadLimit()
         ? Outcome.BACKLOGGED
         : Outcome.WAITING;
+  }
+
+  private void checkForRollback(ShardState base) throws IOException {
+    if (base.pass() == 0 || base.pass() < lastPass) {
+      shards.restoreLayout();
+      released.clear();
+    }
+    lastPass = base.pass();
+  }
+
+  /** Returns the reference clock's time, by the offset of the last pass. Any thread may call it. */
+  public Instant readReferenceTime() {
+    return clock.instant().plusMillis(referenceOffsetMillis);
   }
 
   private long findUnusedTime() {
@@ -200,7 +230,7 @@ public final class ShardCapture {
             last -> last.state().isSameRevision(state) && last.passCount() < PASSES_PER_LISTING);
     return known.isPresent()
         ? known.get()
-        : new BatchUsage(state, shard.deleteUnusedBatches(state), 0);
+        : new BatchUsage(state, shard.deleteUnusedBatches(state, executor), 0);
   }
 
   /**
@@ -216,9 +246,19 @@ public final class ShardCapture {
     return !lastPassDiscarded;
   }
 
-  private void releaseServers(List<String> servers, ShardState state) throws InterruptedException {
-    released.keySet().retainAll(servers);
-    calls.callEach("release", servers, RELEASE_TIMEOUT, server -> release(server, state));
+  /**
+   * A release can delete hundreds of files, so no pass waits for it, and passes skip it meanwhile.
+   */
+  private void releaseServers(List<String> servers, ShardState state) {
+    if (lastRelease.isDone()) {
+      released.keySet().retainAll(servers);
+      lastRelease =
+          Futures.submit(
+              () ->
+                  calls.callEach(
+                      "release", servers, RELEASE_TIMEOUT, server -> release(server, state)),
+              executor);
+    }
   }
 
   private boolean release(String server, ShardState state) throws IOException {

@@ -66,8 +66,14 @@ public record ShardState(
   public record Mark(long sequenceId, long time) {}
 
   /** An older copy of the spool reuses revision numbers, with later sample times. */
+  public record Revision(long number, long sampleTime) {}
+
   boolean isSameRevision(ShardState other) {
-    return revision == other.revision && sampleTime == other.sampleTime;
+    return toRevision().equals(other.toRevision());
+  }
+
+  public Revision toRevision() {
+    return new Revision(revision, sampleTime);
   }
 
   /** Returns this state with cursors that give no unread entry a time before {@code time}. */

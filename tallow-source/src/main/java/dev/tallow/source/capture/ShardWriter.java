@@ -65,7 +65,7 @@ final class ShardWriter {
             0,
             null,
             List.of());
-    Shard.CommitResult result = commitPass(state, fence, () -> true);
+    Shard.CommitResult result = commitPass(state, fence, Optional.empty(), () -> true);
     return result.applied() ? Optional.of(result.state()) : Optional.empty();
   }
 
@@ -85,13 +85,21 @@ final class ShardWriter {
   }
 
   Shard.CommitResult commitPass(
-      ShardState base, ShardChange.Capture change, BooleanSupplier condition) throws IOException {
+      ShardState base,
+      ShardChange.Capture change,
+      Optional<ShardChange.Replace> removal,
+      BooleanSupplier condition)
+      throws IOException {
     // A commit that throws may still take effect, so the next pass needs a fence.
     ownPass = Optional.empty();
     PassId next = new PassId(base.pass() + 1, change.sampleTime());
     expectedPasses = List.of(new PassId(base.pass(), base.sampleTime()), next);
     long startNanos = System.nanoTime();
-    Shard.CommitResult result = shard.commitIf(base, change, condition);
+    Shard.CommitResult result =
+        shard.commitIf(
+            base,
+            removal.isPresent() ? List.of(change, removal.get()) : List.of(change),
+            condition);
     LogStage.PASS_COMMIT.recordSince(startNanos);
     if (result.applied()) {
       ownPass = Optional.of(next);

@@ -51,11 +51,12 @@ public final class Shards {
     this.storage = storage;
     this.readers = readers;
     this.settings = settings;
-    this.exchange = new BatchExchange(storage.notifications(), settings);
+    this.exchange = new BatchExchange(storage, settings);
     this.shards =
         IntStream.range(0, shardCount)
             .mapToObj(i -> new Shard(i, storage, this::getBudget, exchange))
             .toList();
+    shards.forEach(exchange::serveFeed);
     this.view = CaptureView.createEmpty(shardCount);
   }
 
@@ -206,6 +207,12 @@ public final class Shards {
   /** Returns a view for polling, which reads only the shards whose commits were notified. */
   public CaptureView getRecent() throws IOException {
     return readShards(Shard::getRecent);
+  }
+
+  /** As {@link #getRecent} for one shard, so that a slow read of another does not delay it. */
+  public void readRecent(Shard shard) throws IOException {
+    shard.getRecent();
+    updateView();
   }
 
   private CaptureView readShards(IoFutures.Mapper<Shard, ShardState> reader) throws IOException {

@@ -19,9 +19,9 @@ import dev.tallow.source.capture.ShardState;
 import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.Slice;
 import dev.tallow.source.capture.WalSource;
+import dev.tallow.source.sequence.SealedTimeReader.SealedTime;
 import dev.tallow.source.spool.Spool;
 import dev.tallow.source.spool.SpoolState;
-import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -34,12 +34,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -57,6 +58,11 @@ public final class BatchCollector {
   private static final Logger LOG = LoggerFactory.getLogger(BatchCollector.class);
   private static final int MIN_BATCHES_TO_MERGE = 16;
 
+  /**
+   * In an overload every tenant's watermark is late, and each shard would read all their queues.
+   */
+  private static final int MAX_LATE_READ_COUNT = 64;
+
   private final Shards shards;
   private final Shard shard;
 
@@ -65,7 +71,7 @@ public final class BatchCollector {
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final Executor readers;
-  private final Map<String, Stall> sealedTimesByTenant = new ConcurrentHashMap<>();
+  private final SealedTimeReader sealedTimeReader;
   private final Map<String, Stall> stalls = new HashMap<>();
   private final Map<String, OpeningBarriers> barriersByTenant = new HashMap<>();
   private final ExclusionLosses exclusionLosses = new ExclusionLosses();
@@ -75,17 +81,11 @@ public final class BatchCollector {
   /** What the tenants' queues held at or after this process's time {@code startTime}. */
   private record SealedTimes(long startTime, Map<String, SealedTime> byTenant) {}
 
-  /** {@code unneededTo} exceeds {@code sealedTo} only for a namespace that is no tenant. */
-  private record SealedTime(long sealedTo, long unneededTo) {
-    static final SealedTime UNKNOWN = new SealedTime(0, 0);
-
-    SealedTime {
-      unneededTo = Math.max(sealedTo, unneededTo);
-    }
-  }
+  /** The removal of the sealed slices of {@code state}; {@code change} is empty if it has none. */
+  record Removal(ShardState state, Optional<ShardChange.Replace> change) {}
 
   /** A tenant with slices has been at {@code logTime} since this process's time {@code since}. */
-  private record Stall(long logTime, long since) {}
+  record Stall(long logTime, long since) {}
 
   /** Tenants' queues and live slices are read concurrently on {@code readers}. */
   public BatchCollector(
@@ -104,6 +104,7 @@ public final class BatchCollector {
     this.source = source;
     this.settings = settings;
     this.clock = clock;
+    this.sealedTimeReader = new SealedTimeReader(shards, spool, source, settings, clock);
   }
 
   /**
@@ -123,35 +124,76 @@ public final class BatchCollector {
       return;
     }
     long bytesBefore = shard.getState().getBatchBytes();
-    // A collection costs a commit and a listing of every shard, so it waits while there is space.
     if (!isRequired
+        && outcome == ShardCapture.Outcome.WAITING
         && !needsSpace(outcome)
-        && !shards.isBatchMemoryScarce()
-        && Math.abs(clock.millis() - observationTime)
-            < settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis() * 2 / 5) {
+        && !isDue()) {
       return;
     }
     long startNanos = System.nanoTime();
     boolean backlogged = outcome == ShardCapture.Outcome.BACKLOGGED;
+    Removal removal =
+        planRemoval(IoFutures.getResult(read != null && backlogged ? read : startRead(null)));
     compactBatches(
-        removeSealedSlices(IoFutures.getResult(read != null && backlogged ? read : startRead())));
+        removal.change().isEmpty()
+            ? removal.state()
+            : shard.commit(removal.state(), removal.change().get()));
     ShardState state = shard.getState();
     boolean blocked =
         outcome == ShardCapture.Outcome.OUT_OF_SPACE && state.getBatchBytes() >= bytesBefore;
     abandonStalledTenant(state, blocked ? 0 : shards.getBudget().getPinnedBytes());
     if (backlogged) {
-      startedRead = startRead();
+      startedRead = startRead(null);
     }
     LogStage.COLLECTION.recordSince(startNanos);
   }
 
+  /** A collection costs a listing of every shard, so it waits while there is space. */
+  private boolean isDue() {
+    return shards.isBatchMemoryScarce()
+        || Math.abs(clock.millis() - observationTime)
+            >= settings.get().get(CaptureSettings.SEAL_INTERVAL).toMillis() * 2 / 5;
+  }
+
+  /**
+   * Starts the first half of {@link #runOnce} on other threads, if it is due. No other method but
+   * {@link #needsSpace} may be called until the result is done.
+   */
+  Optional<Future<Removal>> startRemovalIfDue() throws IOException {
+    startedRead = null;
+    if (shard.getState().slices().isEmpty()) {
+      stalls.clear();
+      return Optional.empty();
+    }
+    if (!isDue()) {
+      return Optional.empty();
+    }
+    long startNanos = System.nanoTime();
+    return Optional.of(
+        Futures.transformAsync(
+            Futures.submitAsync(() -> startRead(new Semaphore(MAX_LATE_READ_COUNT)), readers),
+            sealedTimes -> {
+              Removal removal = planRemoval(sealedTimes);
+              LogStage.COLLECTION.recordSince(startNanos);
+              return Futures.immediateFuture(removal);
+            },
+            readers));
+  }
+
+  /** The second half of {@link #runOnce}, once a pass has committed the removal. */
+  void freeStalledSlices() throws IOException {
+    compactBatches(shard.getState());
+    abandonStalledTenant(shard.getState(), shards.getBudget().getPinnedBytes());
+  }
+
   /** Whether the pass after one that ended with {@code outcome} may depend on a collection. */
   boolean needsSpace(ShardCapture.Outcome outcome) throws IOException {
-    return outcome != ShardCapture.Outcome.WAITING
+    return outcome == ShardCapture.Outcome.OUT_OF_SPACE
         || shard.getState().getBatchBytes() >= shards.getBudget().getSealPressureBytes() / 4;
   }
 
-  private Future<SealedTimes> startRead() throws IOException {
+  private ListenableFuture<SealedTimes> startRead(@Nullable Semaphore readPermits)
+      throws IOException {
     long startTime = clock.millis();
     Map<String, ListenableFuture<SealedTime>> reads = new HashMap<>();
     Map<String, List<Slice>> slicesByTenant = groupByTenant(shard.getState().slices().stream());
@@ -159,7 +201,10 @@ public final class BatchCollector {
     slicesByTenant.keySet().removeAll(exclusionLosses.selectSkipped(slicesByTenant, isIncluded));
     slicesByTenant.forEach(
         (tenant, slices) ->
-            reads.put(tenant, Futures.submit(() -> readSealedTime(tenant, slices), readers)));
+            reads.put(
+                tenant,
+                Futures.submit(
+                    () -> sealedTimeReader.readSealedTime(tenant, slices, readPermits), readers)));
     return Futures.whenAllComplete(reads.values())
         .call(
             () -> {
@@ -174,7 +219,7 @@ public final class BatchCollector {
             readers);
   }
 
-  private ShardState removeSealedSlices(SealedTimes sealedTimes) throws IOException {
+  private Removal planRemoval(SealedTimes sealedTimes) throws IOException {
     observationTime = sealedTimes.startTime();
     CaptureView view = shards.updateView();
     ShardState state = view.getState(shard);
@@ -205,10 +250,12 @@ public final class BatchCollector {
     }
     stalls.keySet().retainAll(slicesByTenant.keySet());
     barriersByTenant.keySet().retainAll(slicesByTenant.keySet());
-    sealedTimesByTenant.keySet().retainAll(slicesByTenant.keySet());
-    return removedIds.isEmpty()
-        ? state
-        : shard.commit(state, new ShardChange.Replace(removedIds, mergedLosses, collectedTo));
+    sealedTimeReader.retainTenants(slicesByTenant.keySet());
+    return new Removal(
+        state,
+        removedIds.isEmpty()
+            ? Optional.empty()
+            : Optional.of(new ShardChange.Replace(removedIds, mergedLosses, collectedTo)));
   }
 
   /**
@@ -242,73 +289,6 @@ public final class BatchCollector {
       }
     }
     return false;
-  }
-
-  /** Returns a time up to which the tenant needs no slice; zero if its queue cannot be read. */
-  private SealedTime readSealedTime(String tenant, List<Slice> slices) {
-    long now = clock.millis();
-    long interval =
-        SealTiming.getIntervalMillis(settings.get(), shards.getView(), shards.getBudget());
-    try {
-      TenantSpool queue = spool.open(tenant);
-      if (!SelectionSettings.isIncluded(settings.get(), tenant)) {
-        // Read first: a later registration's baseline then holds every change up to this time.
-        long resolvedTime = shards.getView().getProgress(tenant).time();
-        SpoolState state = queue.refresh();
-        if (state.tenant() != null) {
-          return new SealedTime(state.sealedTo(), 0);
-        }
-        // A registration would continue the recorded id's chain, so it must find the removal.
-        return new SealedTime(
-            hasRecordedId(tenant) ? Math.max(state.sealedTo(), resolvedTime) : state.sealedTo(),
-            resolvedTime);
-      }
-      long knownTime = queue.getSealedTime();
-      Stall known =
-          sealedTimesByTenant.merge(
-              tenant,
-              new Stall(knownTime, now),
-              (old, current) -> old.logTime() == knownTime ? old : current);
-      // The owner publishes each seal as a watermark, unless it fails first.
-      long timeout = queue.getState().tenant() == null ? interval : 2 * interval;
-      if (Math.abs(now - known.since()) < timeout
-          && !isSealDue(tenant, slices, knownTime, timeout)
-          && !containsDrop(slices)) {
-        return new SealedTime(knownTime, knownTime);
-      }
-      sealedTimesByTenant.put(tenant, new Stall(knownTime, now));
-      SpoolState state = queue.refresh();
-      if (state.tenant() == null) {
-        // Losses and repeated drops of a namespace that is gone are never sealed.
-        Timeline timeline = new Timeline(shards.refresh().listSlices(tenant));
-        if (!timeline.hasContentAfter(state.sealedTo()) && !source.hasTenant(tenant)) {
-          return new SealedTime(state.sealedTo(), timeline.getLastTime());
-        }
-      }
-      return new SealedTime(state.sealedTo(), state.sealedTo());
-    } catch (IOException e) {
-      LOG.warn("cannot read how far tenant {} is sealed: {}", tenant, e.toString());
-      return SealedTime.UNKNOWN;
-    }
-  }
-
-  /** Whether the namespace was a tenant before the spool was emptied, as by an uninstall. */
-  private boolean hasRecordedId(String tenant) throws IOException {
-    return TenantIdentity.findIncarnation(source, tenant).isPresent();
-  }
-
-  /** Whether the tenant's owner should have sealed one of {@code slices} after {@code sealedTo}. */
-  private boolean isSealDue(String tenant, List<Slice> slices, long sealedTo, long intervalMillis) {
-    CaptureView view = shards.getView();
-    long dueTime =
-        Math.max(
-            sealedTo + intervalMillis <= view.getProgress(tenant).time()
-                ? view.getProgress(tenant).time() - intervalMillis / 2
-                : 0,
-            view.getEarlySealTime(tenant, shards.getBudget()));
-    return slices.stream()
-        .mapToLong(Slice::getLastCellTime)
-        .anyMatch(time -> time > sealedTo && time <= dueTime);
   }
 
   private boolean releaseBulkLoads(Slice slice) {
@@ -479,15 +459,5 @@ public final class BatchCollector {
 
   private static long sumBytes(List<Slice> slices) {
     return slices.stream().mapToLong(Slice::getStoredBytes).sum();
-  }
-
-  /**
-   * A gap replaces slices that are removed too early, as a cached queue can cause once an older
-   * copy has replaced the spool. Nothing replaces a drop, so its removal needs the stored queue.
-   */
-  private static boolean containsDrop(List<Slice> slices) {
-    return slices.stream()
-        .flatMap(slice -> slice.markers().stream())
-        .anyMatch(marker -> marker.operation() instanceof Operation.DropNamespace);
   }
 }

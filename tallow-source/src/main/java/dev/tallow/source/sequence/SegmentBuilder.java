@@ -1,6 +1,5 @@
 package dev.tallow.source.sequence;
 
-import com.google.common.util.concurrent.Futures;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellType;
@@ -32,8 +31,8 @@ import java.util.concurrent.Future;
 
 /** Turns a range of a tenant's timeline into a segment with stored parts. Thread-safe. */
 final class SegmentBuilder {
-  /** A large tenant has a slice in every batch, and each read waits for several round trips. */
-  private static final int MAX_PREFETCH_COUNT = 8;
+  /** Most tenants have a slice in every batch, and each read waits for several round trips. */
+  private static final int MAX_PREFETCH_COUNT = 32;
 
   private static final long MAX_PREFETCH_BYTES = 16 << 20;
 
@@ -43,6 +42,8 @@ final class SegmentBuilder {
   private final SealExecutors executors;
   private final SliceReader reader;
   private final InstantSource clock;
+
+  private record SliceRead(Slice.Extent extent, Future<byte[]> content) {}
 
   /** Captured changes that can never be read again. */
   static final class LostInputException extends IOException {
@@ -59,7 +60,13 @@ final class SegmentBuilder {
       WalSource source,
       SealExecutors executors,
       InstantSource clock) {
-    this(storage, shards, source, executors, new SliceReader(shards, clock), clock);
+    this(
+        storage,
+        shards,
+        source,
+        executors,
+        new SliceReader(shards, executors.readers(), clock),
+        clock);
   }
 
   private SegmentBuilder(
@@ -130,28 +137,33 @@ final class SegmentBuilder {
 
   private void addSlices(TenantId tenant, CellSelection cells, PartWriter writer)
       throws IOException {
-    Queue<Future<byte[]>> reads = new ArrayDeque<>();
+    Queue<SliceRead> reads = new ArrayDeque<>();
     long prefetchedBytes = 0;
     for (Slice.Extent extent : cells.extents()) {
-      reads.add(Futures.submit(() -> readSlice(tenant, extent), executors.readers()));
+      long startNanos = System.nanoTime();
+      reads.add(
+          new SliceRead(
+              extent,
+              reader
+                  .startRead(extent)
+                  .whenComplete(
+                      (content, failure) -> LogStage.SLICE_READ.recordSince(startNanos))));
       prefetchedBytes += extent.length();
       while (reads.size() >= MAX_PREFETCH_COUNT || prefetchedBytes > MAX_PREFETCH_BYTES) {
-        byte[] content = IoFutures.getResult(reads.remove());
+        byte[] content = waitForSlice(tenant, reads.remove());
         prefetchedBytes -= content.length;
         addCells(content, cells, writer);
       }
     }
     while (!reads.isEmpty()) {
-      addCells(IoFutures.getResult(reads.remove()), cells, writer);
+      addCells(waitForSlice(tenant, reads.remove()), cells, writer);
     }
   }
 
-  private byte[] readSlice(TenantId tenant, Slice.Extent extent) throws IOException {
-    long startNanos = System.nanoTime();
+  private byte[] waitForSlice(TenantId tenant, SliceRead read) throws IOException {
+    Slice.Extent extent = read.extent();
     try {
-      byte[] content = reader.read(extent);
-      LogStage.SLICE_READ.recordSince(startNanos);
-      return content;
+      return IoFutures.getResult(read.content());
     } catch (IOException e) {
       // A batch also disappears when its live slices are copied out.
       // The cells of a held one are lost only if its replay fails.

@@ -155,9 +155,9 @@ public final class Sequencer implements CaptureClock {
     return List.copyOf(tenants);
   }
 
-  /** Refreshes the view, and lists the tenants that it resolves by a pass, or that await any. */
-  public List<String> listAdvancedTenants() throws IOException {
-    CaptureView view = shards.getRecent();
+  /** Lists the tenants that the view resolves by a pass, or that await any. */
+  public List<String> listAdvancedTenants() {
+    CaptureView view = shards.getView();
     long minMillis = CaptureSettings.computePassSpreadMillis(settings.get());
     List<String> tenants = new ArrayList<>();
     states.forEach(

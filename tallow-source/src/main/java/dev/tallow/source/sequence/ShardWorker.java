@@ -14,6 +14,7 @@ public final class ShardWorker {
   private final Ownership ownership;
   private final ShardCapture capture;
   private final BatchCollector collector;
+  private final ConcurrentCollection collection;
   private final BatchSpiller spiller;
   private ShardCapture.Outcome outcome = ShardCapture.Outcome.WAITING;
 
@@ -29,12 +30,13 @@ public final class ShardWorker {
     this.ownership = ownership;
     this.capture = capture;
     this.collector = collector;
+    this.collection = new ConcurrentCollection(collector);
     this.spiller = spiller;
   }
 
   /**
    * Captures and collects while this process owns the shard and it has a backlog that fits. Unless
-   * the pass needs the space, the collection follows it, so that it does not delay the sample.
+   * the pass needs the space, the collection runs beside it, so that it does not delay the sample.
    */
   public void runOnce() throws IOException, InterruptedException {
     while (shards.listOwnedShards(ownership).contains(shard)) {
@@ -43,7 +45,10 @@ public final class ShardWorker {
       boolean needsSpace = collector.needsSpace(previous);
       try {
         if (needsSpace) {
+          collection.discardRemoval();
           collector.runOnce(previous);
+        } else {
+          collection.startIfDue();
         }
       } finally {
         runPass(!needsSpace);
@@ -55,17 +60,25 @@ public final class ShardWorker {
     spiller.releaseMemory();
   }
 
-  /** The collection also follows a pass that failed, because the spool may be full. */
+  /**
+   * A collection with a commit of its own follows a pass that failed, since the spool may be full.
+   */
   private void runPass(boolean mayCollect) throws IOException, InterruptedException {
+    boolean hasFailed = false;
     try {
-      outcome = capture.runOnce();
+      outcome = capture.runOnce(collection);
+      collection.finishIfCommitted();
+    } catch (IOException e) {
+      hasFailed = true;
+      throw e;
     } finally {
       // A spill stores only the slices that a collection leaves.
       boolean isSpillDue = spiller.isDue();
       // A former owner's commit would fail the pass of its successor.
       if (shards.listOwnedShards(ownership).contains(shard)
-          && (isSpillDue || (mayCollect && !collector.needsSpace(outcome)))) {
-        collector.runOnce(ShardCapture.Outcome.WAITING, isSpillDue);
+          && (isSpillDue || (hasFailed && mayCollect))) {
+        collection.discardRemoval();
+        collector.runOnce(ShardCapture.Outcome.WAITING, true);
         spiller.spillIfDue();
       }
       spiller.releaseMemory();

@@ -7,6 +7,7 @@ import com.google.common.collect.Ordering;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.LinkSettings;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.store.SharedRefresh;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.InstantSource;
@@ -35,6 +36,7 @@ public final class BufferedSpool implements Spool {
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final Map<String, BufferedQueue> queues = new ConcurrentSkipListMap<>();
+  private final SharedRefresh sharedWrite = new SharedRefresh();
   private final AtomicLong bufferedBytes = new AtomicLong();
   private volatile BooleanSupplier linkUp = () -> false;
   private volatile Supplier<Duration> frameInterval = () -> Duration.ZERO;
@@ -93,8 +95,15 @@ public final class BufferedSpool implements Spool {
     openQueue(tenant).flushSegments();
   }
 
-  /** Makes the progress of all tenants durable in one object, which frees their capture batches. */
-  public synchronized void recordWatermarks() throws IOException {
+  /**
+   * Makes the progress of all tenants durable in one object, which frees their capture batches.
+   * Concurrent callers share a write, because every tenant that falls back to its queue calls this.
+   */
+  public void recordWatermarks() throws IOException {
+    sharedWrite.runOrJoin(this::writeWatermarks);
+  }
+
+  private void writeWatermarks() throws IOException {
     Map<String, Watermark> advanced = new TreeMap<>();
     for (Map.Entry<String, BufferedQueue> entry : queues.entrySet()) {
       Watermark current = entry.getValue().findWatermark();

@@ -21,6 +21,8 @@ import dev.tallow.source.capture.PeerTransport;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
+import dev.tallow.source.capture.ShardChange;
+import dev.tallow.source.capture.ShardFollower;
 import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.Slice;
 import dev.tallow.source.capture.WalEntry;
@@ -28,6 +30,7 @@ import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -174,6 +177,61 @@ class HeldBatchTest {
     shards.refresh();
 
     assertThat(shards.isBatchMemoryScarce()).isEqualTo(expected);
+  }
+
+  @Test
+  void aFollowerGetsAPassFromItsHolder() throws Exception {
+    Agent reader = new Agent();
+    ShardFollower follower = new ShardFollower(reader.shards, reader.shard);
+    reader.shards.refresh();
+    writeCell("c", now);
+    holder.runPass();
+
+    assertThat(follower.fetchCommit(Duration.ZERO)).isTrue();
+
+    assertThat(reader.shards.getView().listSlices("c")).containsExactly(holder.getSlice("c"));
+  }
+
+  @Test
+  void aFollowerThatCannotReachTheHolderCausesNoSpill() throws Exception {
+    Agent reader = new Agent();
+    reachableAgents.clear();
+
+    assertThat(new ShardFollower(reader.shards, reader.shard).fetchCommit(Duration.ZERO)).isFalse();
+
+    assertThat(holder.spiller.isDue()).isFalse();
+  }
+
+  @Test
+  void aStalledTenantKeepsOnlyItsOwnCellsInMemory() throws Exception {
+    settings =
+        new Settings(Map.of("log.cap", "10GB", "capture.shards", "1", "capture.memory", "500KB"));
+    removeSlice(holder.getSlice("a"));
+
+    writeCell("c", now);
+    holder.runPass();
+
+    assertThat(holder.isHeld("c")).isTrue();
+    assertThat(holder.readChecksum("b")).isEqualTo(holder.getSlice("b").extent().checksum());
+  }
+
+  @Test
+  void aFreedSliceThatARollbackBringsBackIsReplayed() throws Exception {
+    Slice slice = holder.getSlice("a");
+    removeSlice(slice);
+    holder.shard.commit(
+        holder.shard.getState(), new ShardChange.Replace(Set.of(), List.of(slice), Map.of()));
+
+    now += 29_000;
+    holder.runPass();
+
+    assertThat(holder.readChecksum("a")).isEqualTo(slice.extent().checksum());
+  }
+
+  private void removeSlice(Slice slice) throws IOException {
+    holder.shard.commit(
+        holder.shard.getState(), new ShardChange.Replace(Set.of(slice.id()), List.of(), Map.of()));
+    holder.spiller.releaseMemory();
   }
 
   @Test

@@ -153,6 +153,7 @@ final class AgentProcess {
       SyntheticAgent agent =
           new SyntheticAgent(
               SETTINGS, ownership, tasks, new FileObjectStore(Path.of(fields[4])), source);
+      agent.startReleasing();
       agent.connectNotifications(topic -> System.out.println(TOPIC + topic));
       tasks
           .newExecutor("result", 1)

@@ -11,6 +11,7 @@ final class MeteredStore implements ObjectStore {
   final AtomicLong createCount = new AtomicLong();
   final AtomicLong batchBytesWritten = new AtomicLong();
   final AtomicLong bytesRead = new AtomicLong();
+  final AtomicLong batchReadCount = new AtomicLong();
   private final ObjectStore store;
   private final NetworkModel network;
 
@@ -43,6 +44,7 @@ final class MeteredStore implements ObjectStore {
 
   @Override
   public byte[] readUpTo(String name, long offset, int maxLength) throws IOException {
+    batchReadCount.addAndGet(name.contains("/batches/") ? 1 : 0);
     return recordRead(store.readUpTo(name, offset, maxLength));
   }
 

@@ -2,8 +2,11 @@ package dev.tallow.tests.capture;
 
 import dev.tallow.agent.AgentContext;
 import dev.tallow.agent.capture.CaptureService;
+import dev.tallow.agent.link.ShipperService;
 import dev.tallow.agent.spool.BufferService;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.LogTransport;
+import dev.tallow.common.link.Priorities;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.BalancedOwnership;
@@ -12,6 +15,7 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.TaskRunner;
+import dev.tallow.source.capture.PeerTransport;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.BufferedSpool;
 import dev.tallow.source.spool.CappedSpool;
@@ -22,17 +26,20 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
-/**
- * The production capture and sequencer of one agent. Segments are released in place of shipping.
- */
+/** The production capture and sequencer of one agent. */
 final class SyntheticAgent {
+  /** ZooKeeper takes a write, a watch and a read. */
+  private static final int NOTIFICATION_ROUND_TRIPS = 3;
+
   final CaptureService capture;
   final Notifications notifications;
   final AtomicLong sealedBytes = new AtomicLong();
-  final AtomicLong gapCount = new AtomicLong();
+  private final AgentContext context;
   private final BufferedSpool spool;
   private final List<String> tenants;
 
@@ -44,7 +51,7 @@ final class SyntheticAgent {
     notifications = storage.notifications();
     CappedSpool durable = new CappedSpool(storage, () -> settings, clock);
     tenants = source.listTenants().stream().filter(ownership::owns).toList();
-    AgentContext context =
+    context =
         new AgentContext(
             () -> settings,
             clock,
@@ -54,19 +61,54 @@ final class SyntheticAgent {
             storage,
             durable);
     spool = BufferService.start(context, durable);
-    spool.connectShipper(() -> true, () -> Duration.ZERO, tenant -> {});
+
     capture = CaptureService.start(context, source, spool);
-    tasks.repeatForEach(
-        "release", () -> Duration.ofMillis(500), 16, () -> tenants, this::releaseSegments);
   }
 
-  /** Notifies the other {@code agents} of this process, which otherwise poll. */
-  void connectNotifications(List<SyntheticAgent> agents) {
+  /** Releases segments in place of shipping them. */
+  void startReleasing() {
+    spool.connectShipper(() -> true, () -> Duration.ZERO, tenant -> {});
+    context
+        .tasks()
+        .repeatForEach(
+            "release", () -> Duration.ofMillis(500), 16, () -> tenants, this::releaseSegments);
+  }
+
+  void startShipping(LogTransport link) {
+    ShipperService.start(context, spool, link, new Priorities(context.settings(), context.clock()));
+  }
+
+  /** Notifies and calls the other {@code agents} of this process over {@code network}. */
+  void connectPeers(List<SyntheticAgent> agents, NetworkModel network) {
     connectNotifications(
         topic ->
-            agents.stream()
-                .filter(agent -> agent != this)
-                .forEach(agent -> agent.notifications.publishLocally(topic)));
+            CompletableFuture.delayedExecutor(
+                    network.drawNanos(NOTIFICATION_ROUND_TRIPS * network.roundTripMillis()),
+                    TimeUnit.NANOSECONDS,
+                    Runnable::run)
+                .execute(
+                    () ->
+                        agents.stream()
+                            .filter(agent -> agent != this)
+                            .forEach(agent -> agent.notifications.publishLocally(topic))));
+    String address = Integer.toString(agents.indexOf(this));
+    PeerTransport transport =
+        new PeerTransport() {
+          @Override
+          public String getAddress() {
+            return address;
+          }
+
+          @Override
+          public byte[] call(String holderAddress, byte[] request) throws IOException {
+            SyntheticAgent holder = agents.get(Integer.parseInt(holderAddress));
+            byte[] reply = holder.capture.getBatchExchange().serveRequest(request);
+            network.awaitRoundTrips(1);
+            network.awaitRead(reply.length);
+            return reply;
+          }
+        };
+    capture.getBatchExchange().connectPeers(transport, context.clock());
   }
 
   /** Passes this agent's notifications to {@code sender}. */
@@ -90,7 +132,6 @@ final class SyntheticAgent {
     SpoolState state = queue.getState();
     for (SpoolState.Queued queued : state.queue()) {
       sealedBytes.addAndGet(queued.segment().getRawBytes());
-      gapCount.addAndGet(queued.segment().gap() == null ? 0 : 1);
     }
     if (!state.queue().isEmpty()) {
       queue.release(state.tenant(), state.sealedTo());

@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
 final class SyntheticWalSource implements WalSource {
   static final int ENTRY_BYTES = 1024;
   private static final int VALUE_BYTES = ENTRY_BYTES - 38;
+  private static final int SLOW_FACTOR = 5;
   private static final String STREAM = "wal";
   private static final byte[] COLUMN = {'d'};
   private static final byte[] VALUES = generateValues();
@@ -37,7 +38,8 @@ final class SyntheticWalSource implements WalSource {
   private final Map<String, Server> servers = new TreeMap<>();
   private final Set<String> tenants = new TreeSet<>();
 
-  private final long startTime;
+  private volatile long startTime;
+  private volatile long slowMillis;
   private final InstantSource clock;
   private final NetworkModel network;
   private volatile long endTime = Long.MAX_VALUE;
@@ -87,6 +89,15 @@ final class SyntheticWalSource implements WalSource {
     return HexFormat.of().formatHex(digits).getBytes(StandardCharsets.UTF_8);
   }
 
+  /**
+   * Replaces the start time, which must still lie in the future. The rate is a fifth for the first
+   * {@code slowMillis}, so that the JIT compiler's start causes no backlog.
+   */
+  void startWriting(long slowMillis) {
+    this.slowMillis = slowMillis;
+    startTime = clock.millis();
+  }
+
   /** No entry is written after {@code time}. */
   void stopWriting(long time) {
     endTime = time;
@@ -111,7 +122,10 @@ final class SyntheticWalSource implements WalSource {
   }
 
   private long countEntries(Server server) {
-    return (long) ((Math.min(endTime, clock.millis()) - startTime) * server.entriesPerMilli);
+    long millis = Math.max(0, Math.min(endTime, clock.millis()) - startTime);
+    long fullRateMillis =
+        Math.max(millis / SLOW_FACTOR, millis - slowMillis + slowMillis / SLOW_FACTOR);
+    return (long) (fullRateMillis * server.entriesPerMilli);
   }
 
   @Override
@@ -169,7 +183,12 @@ final class SyntheticWalSource implements WalSource {
     SplittableRandom random = new SplittableRandom(((long) name.hashCode() << 32) + sequenceId);
     Region region =
         server.regionsByRate.floorEntry(random.nextDouble(server.entriesPerMilli)).getValue();
-    long time = startTime + (long) (sequenceId / server.entriesPerMilli);
+    long fullRateMillis = (long) (sequenceId / server.entriesPerMilli);
+    long time =
+        startTime
+            + Math.min(
+                fullRateMillis * SLOW_FACTOR,
+                fullRateMillis + slowMillis - slowMillis / SLOW_FACTOR);
     byte[] row = HexFormat.of().toHexDigits(random.nextLong()).getBytes(StandardCharsets.UTF_8);
     int offset = random.nextInt(VALUES.length - VALUE_BYTES);
     byte[] value = Arrays.copyOfRange(VALUES, offset, offset + VALUE_BYTES);

@@ -10,6 +10,7 @@ import dev.tallow.source.capture.BatchSpiller;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.Shard;
 import dev.tallow.source.capture.ShardCapture;
+import dev.tallow.source.capture.ShardFollower;
 import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.full.FullAgentContext;
@@ -29,6 +30,7 @@ import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.SchemaSource;
 import dev.tallow.source.spool.SpoolCollector;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -50,11 +52,13 @@ final class SimulatedAgent {
     Shards shards = Shards.open(storage, settings);
     simulation.peers.connectAgent(process, shards.getExchange());
     for (Shard shard : shards.listShards()) {
+      ShardFollower follower = new ShardFollower(shards, shard);
       ShardCapture capture =
           new ShardCapture(
               shards, shard, source, process, process, new Stalls(process), Runnable::run);
       BatchCollector collector =
           new BatchCollector(shards, shard, spool, source, settings, process, Runnable::run);
+      process.repeat(0.5, () -> follower.fetchCommit(Duration.ZERO));
       BatchSpiller spiller = new BatchSpiller(shards, shard, source, settings);
       process.repeatTimed(
           "capture pass",
