@@ -27,7 +27,7 @@ An agent needs 0.2 to 0.4 of a core here, and a round trip costs nothing, so a t
 | fault, for 15 to 30 s | before (81750338): median; maximum | after | work moved after |
 | --- | --- | --- | --- |
 | the busiest agent shares one core with five spinning processes | 12.8; 23 s and growing | 1.0; 6.2 s | 4 s |
-| the same again | 16.9; 29 s and growing | 1.0; 6.7 s | 4 s |
+| the same again | 16.9; 29 s and growing, from 8 s after a slow restart | 1.0; 6.7 s | 4 s |
 | stopped for 200 ms of every 300, with little work | 1.1; 2.4 s | 1.3; 2.1 s | never |
 | the same, an agent whose passes then took 1.2 s | | 0.8; 3.3 s | 5 s |
 | stopped for 2.9 s of every 3 | 47 to 61 s with two agents | 1.2; 6.8 s | 3 s |
@@ -37,6 +37,7 @@ An agent needs 0.2 to 0.4 of a core here, and a round trip costs nothing, so a t
 - The last four rows are single runs, of builds from before the rule of four late reports.
 - **A third pair of the first row is invalid.** At a load average of 280, both builds began 30 to 50 s behind from their restart. The new one moved the work after 8 s, but its worst tenant reached 93 s before it fell, for a cause that was not found. A deliberate backlog of 35 s beside the same fault was gone after 19 s.
 - Ages were normal 2 to 4 s after a move. With a stopped holder, 2 s of that is the timeout of reads from it, although its batches were stored sooner. A return, 15 s after the fault's end, gave at most 1.9 s.
+- With two servers that captured four switched tenants, one stopped for 2.9 s of every 3, those tenants were at most 5 s old, and restored exactly.
 - With three agents that were made slow in turn, through region changes, a full and an outage, 9 checks of restores and standbys found no wrong row in 436,723.
 
 ## What else had to change
