@@ -4,7 +4,10 @@ import com.google.common.primitives.Longs;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -97,6 +100,8 @@ public final class LinkArbiter {
     /** The last report whose round trip included no queue. */
     private long undelayedTime;
 
+    private boolean hasOwnQueue;
+
     public Sender(GrantListener listener) {
       this.listener = listener;
     }
@@ -176,10 +181,12 @@ public final class LinkArbiter {
     if (!window.isDelayed(report.roundTripMillis())
         || Math.abs(now - sender.reportTime) > MIN_QUEUE_MILLIS) {
       sender.undelayedTime = now;
+      sender.hasOwnQueue = false;
     } else if (now - sender.undelayedTime > MIN_QUEUE_MILLIS) {
       queueTime = now;
       // A short queue that all agents share follows each burst of log on a link with packet loss.
-      if (window.isDelayed(report.roundTripMillis() - computeSharedDelayMillis())) {
+      sender.hasOwnQueue = window.isDelayed(report.roundTripMillis() - computeSharedDelayMillis());
+      if (sender.hasOwnQueue) {
         inFlightTarget.recordQueue(now);
       }
     }
@@ -300,10 +307,9 @@ public final class LinkArbiter {
   }
 
   private double updateSlowdown(Bid bid, long now) {
-    long inFlightBytes = senders.stream().mapToLong(sender -> sender.report.inFlightBytes()).sum();
     return inFlightTarget.updateSlowdown(
         bid.lane(),
-        inFlightBytes,
+        sumInFlightBytes(),
         bid.sender().report.bandwidth(),
         findLeastRoundTripMillis(),
         now);
@@ -342,28 +348,36 @@ public final class LinkArbiter {
   }
 
   private @Nullable Bid findBestBid(Lane lane, long now) {
-    Bid best = null;
-    for (Sender sender : senders) {
-      Bid bid = sender.findBid(lane);
-      if (bid != null && (best == null || bid.rank() < best.rank())) {
-        best = bid;
-      }
+    List<Bid> bids =
+        senders.stream().flatMap(sender -> Stream.ofNullable(sender.findBid(lane))).toList();
+    if (lane == Lane.FULL && !bids.stream().allMatch(this::isCongested)) {
+      bids = bids.stream().filter(bid -> !isCongested(bid)).toList();
     }
-    return best == null ? null : selectTiedBid(best, now);
+    return bids.isEmpty() ? null : selectTiedBid(bids, now);
+  }
+
+  /** Whether the bidder has a queue of its own, and more bytes in flight than the average. */
+  private boolean isCongested(Bid bid) {
+    return bid.sender().hasOwnQueue
+        && bid.sender().report.inFlightBytes() * senders.size() > sumInFlightBytes();
+  }
+
+  private long sumInFlightBytes() {
+    return senders.stream().mapToLong(sender -> sender.report.inFlightBytes()).sum();
   }
 
   /**
-   * Interleaves the agents whose bids are about as good as {@code best}. One agent at the link's
-   * whole rate would overflow a queue of its own, and the windows of one server's connections.
+   * Interleaves the agents whose bids are about as good as the best. One agent at the link's whole
+   * rate would overflow a queue of its own, and the windows of one server's connections.
    */
-  private Bid selectTiedBid(Bid best, long now) {
+  private Bid selectTiedBid(List<Bid> bids, long now) {
+    Bid best = Collections.min(bids, Comparator.comparingLong(Bid::rank));
     Bid selected = best;
     double leastLoad = Double.MAX_VALUE;
-    for (Sender sender : senders) {
-      Bid bid = sender.findBid(best.lane());
-      if (bid != null
-          && (bid.isLive()
-              || bid.rank() - best.rank() <= Priorities.getRankInTier(best.rank()) / TIE_DIVISOR)) {
+    for (Bid bid : bids) {
+      if (bid.isLive()
+          || bid.rank() - best.rank() <= Priorities.getRankInTier(best.rank()) / TIE_DIVISOR) {
+        Sender sender = bid.sender();
         double load = sender.recentGrants.getWeightedBytes(now) / sender.computeWeight(bid);
         if (load < leastLoad) {
           leastLoad = load;

@@ -38,6 +38,9 @@ public final class SendQueue {
   /** A frame that needs the link for longer waits for its rank, so that it delays no other. */
   private static final long MAX_EARLY_FRAME_MILLIS = 250;
 
+  /** For this long, new log takes the credit of fulls. Its own arrives only after a round trip. */
+  private static final long NEW_LOG_MILLIS = 80;
+
   private final Priorities priorities;
   private final InstantSource clock;
   private final List<Transfer> transfers = new ArrayList<>();
@@ -52,6 +55,10 @@ public final class SendQueue {
   private final Map<TrafficClass, Long> sentBytes = new EnumMap<>(TrafficClass.class);
   private final RateMeter sendRate = new RateMeter(RATE_DECAY);
   private long busySince;
+
+  /** The last time at which log arrived while none was waiting. */
+  private long logStartTime = -NEW_LOG_MILLIS;
+
   private long logUnblockedTime;
   private long linkDownTime;
 
@@ -97,11 +104,24 @@ public final class SendQueue {
 
   public void add(Transfer transfer) {
     busySince = transfers.isEmpty() ? clock.millis() : busySince;
+    if (isLog(transfer) && transfers.stream().allMatch(each -> !isLog(each) || each.isFinished())) {
+      logStartTime = clock.millis();
+    }
     transfers.add(transfer);
+  }
+
+  private static boolean isLog(Transfer transfer) {
+    return transfer.getTrafficClass().getLane() == Lane.LOG;
   }
 
   /** Sends up to {@code creditBytes}, and returns the rest, which is given up. */
   public long spendCredit(Lane lane, long creditBytes) {
+    boolean isLogNew = Math.abs(clock.millis() - logStartTime) < NEW_LOG_MILLIS;
+    return sendTransfers(
+        lane, lane == Lane.FULL && isLogNew ? sendTransfers(Lane.LOG, creditBytes) : creditBytes);
+  }
+
+  private long sendTransfers(Lane lane, long creditBytes) {
     long remainingBytes = creditBytes - (lane == Lane.LOG ? sendLargestFrame(creditBytes / 2) : 0);
     for (Ranked ranked : listSendable(lane)) {
       if (remainingBytes <= 0) {
@@ -190,10 +210,7 @@ public final class SendQueue {
   /** Returns whether log beyond {@code demands} has waited for its destinations for too long. */
   private boolean updateLogBlocked(List<SenderReport.Demand> demands) {
     long waitingBytes =
-        transfers.stream()
-            .filter(transfer -> transfer.getTrafficClass().getLane() == Lane.LOG)
-            .mapToLong(Transfer::getSendableBytes)
-            .sum();
+        transfers.stream().filter(SendQueue::isLog).mapToLong(Transfer::getSendableBytes).sum();
     if (waitingBytes <= demands.stream().mapToLong(SenderReport.Demand::byteCount).sum()) {
       logUnblockedTime = clock.millis();
     }

@@ -273,6 +273,19 @@ class LinkArbiterTest {
   }
 
   @Test
+  void fullOfAnAgentWithAQueueOfItsOwnLeavesTheLinkToTheOthers() {
+    bandwidth = 100 * MEGABYTE;
+    agents.get(0).hostRate = 20 * MEGABYTE;
+    new Flow(0, "congested", TrafficClass.FULL, UNLIMITED);
+    Flow other = new Flow(1, "other", TrafficClass.FULL, UNLIMITED);
+    measureBurstMillis(20, 2 * MEGABYTE);
+    long startBytes = other.deliveredBytes;
+
+    assertThat(measureBurstMillis(40, 2 * MEGABYTE)).isLessThan(600);
+    assertThat((other.deliveredBytes - startBytes) / 30).isGreaterThan(55 * MEGABYTE);
+  }
+
+  @Test
   void agentsTogetherUseTheBudgetAndFollowItsChanges() {
     Flow first = new Flow(0, "a", TrafficClass.FULL, UNLIMITED);
     Flow second = new Flow(1, "b", TrafficClass.FULL, UNLIMITED);

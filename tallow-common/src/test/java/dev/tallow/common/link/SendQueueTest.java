@@ -16,7 +16,8 @@ class SendQueueTest {
   private static final long MIB = 1 << 20;
 
   private final Settings settings = new Settings(Map.of("link.bandwidth", "800Mbps"));
-  private final InstantSource clock = InstantSource.fixed(Instant.EPOCH);
+  private long now;
+  private final InstantSource clock = () -> Instant.ofEpochMilli(now);
   private final Priorities priorities = new Priorities(() -> settings, clock);
   private final SendQueue queue = new SendQueue(priorities, clock);
 
@@ -111,6 +112,20 @@ class SendQueueTest {
 
     assertThat(large.sentBytes).isEqualTo(expectedMib * MIB);
     assertThat(small.isFinished()).isTrue();
+  }
+
+  @Test
+  void logTakesTheCreditOfFullsOnlyUntilItsOwnIsDue() {
+    Part chunk = new Part("full", TrafficClass.FULL, new SlowServer());
+    Part frame = new Part("log", TrafficClass.LIVE_LOG, new SlowServer());
+    List.of(chunk, frame).forEach(queue::add);
+
+    queue.spendCredit(Lane.FULL, MIB);
+    now += 100;
+    queue.add(new Part("log", TrafficClass.LIVE_LOG, new SlowServer()));
+    queue.spendCredit(Lane.FULL, 2 * MIB);
+
+    assertThat(List.of(frame.sentBytes, chunk.sentBytes)).containsExactly(MIB, 2 * MIB);
   }
 
   @Test
