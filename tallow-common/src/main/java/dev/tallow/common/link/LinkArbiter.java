@@ -34,7 +34,14 @@ public final class LinkArbiter {
   /** An agent whose round trips are delayed for this long has a queue in the network. */
   private static final long MIN_QUEUE_MILLIS = 90;
 
+  /** This much of a delay that all agents see is not an agent's own queue. */
   private static final long MAX_SHARED_DELAY_MILLIS = 22;
+
+  /** Just after a grant, an agent's recent rate exceeds its mean by about this factor. */
+  private static final double SHARE_MARGIN = 1.2;
+
+  /** Live log that needs longer than this at its agent's share is not limited to that share. */
+  private static final long MAX_SHARE_DELAY_MILLIS = 600;
 
   private static final long LOG_ACTIVITY_MILLIS = 2000;
   private static final long QUEUE_RETENTION_MILLIS = 120_000;
@@ -101,6 +108,7 @@ public final class LinkArbiter {
     private long undelayedTime;
 
     private boolean hasOwnQueue;
+    private long ownQueueTime;
 
     public Sender(GrantListener listener) {
       this.listener = listener;
@@ -187,6 +195,7 @@ public final class LinkArbiter {
       // A short queue that all agents share follows each burst of log on a link with packet loss.
       sender.hasOwnQueue = window.isDelayed(report.roundTripMillis() - computeSharedDelayMillis());
       if (sender.hasOwnQueue) {
+        sender.ownQueueTime = now;
         inFlightTarget.recordQueue(now);
       }
     }
@@ -350,16 +359,35 @@ public final class LinkArbiter {
   private @Nullable Bid findBestBid(Lane lane, long now) {
     List<Bid> bids =
         senders.stream().flatMap(sender -> Stream.ofNullable(sender.findBid(lane))).toList();
-    if (lane == Lane.FULL && !bids.stream().allMatch(this::isCongested)) {
-      bids = bids.stream().filter(bid -> !isCongested(bid)).toList();
+    long fullCount =
+        senders.stream()
+            .filter(sender -> !sender.report.getLane(Lane.FULL).demands().isEmpty())
+            .count();
+    List<Bid> uncongested = bids.stream().filter(bid -> !isCongested(bid, fullCount, now)).toList();
+    if (!uncongested.isEmpty() || lane == Lane.LOG) {
+      bids = uncongested;
     }
     return bids.isEmpty() ? null : selectTiedBid(bids, now);
   }
 
-  /** Whether the bidder has a queue of its own, and more bytes in flight than the average. */
-  private boolean isCongested(Bid bid) {
-    return bid.sender().hasOwnQueue
-        && bid.sender().report.inFlightBytes() * senders.size() > sumInFlightBytes();
+  /**
+   * Whether {@code bid} would lengthen a queue of its own agent. Where each host has one, the
+   * network may give each of the {@code fullCount} hosts that send a full no more than an equal
+   * share. Live log keeps to that only while it then crosses in time.
+   */
+  private boolean isCongested(Bid bid, long fullCount, long now) {
+    Sender sender = bid.sender();
+    if (bid.lane() == Lane.FULL
+        && sender.hasOwnQueue
+        && sender.report.inFlightBytes() * senders.size() > sumInFlightBytes()) {
+      return true;
+    }
+    double shareRate = SHARE_MARGIN * sender.report.bandwidth() / Math.max(1, fullCount);
+    return (bid.lane() == Lane.FULL || bid.isLive())
+        && fullCount > 1
+        && Math.abs(now - sender.ownQueueTime) < QUEUE_RETENTION_MILLIS
+        && sender.sumLiveBytes() < shareRate * MAX_SHARE_DELAY_MILLIS / 1000
+        && sender.recentGrants.getBytesPerSecond(now) > shareRate;
   }
 
   private long sumInFlightBytes() {

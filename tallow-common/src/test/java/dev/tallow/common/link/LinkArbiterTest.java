@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -283,6 +284,24 @@ class LinkArbiterTest {
 
     assertThat(measureBurstMillis(40, 2 * MEGABYTE)).isLessThan(600);
     assertThat((other.deliveredBytes - startBytes) / 30).isGreaterThan(55 * MEGABYTE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, false", "60, true"})
+  void logOfAnAgentWithItsOwnQueueKeepsToAnEqualShareUnlessItIsLarge(
+      long megabytes, boolean isFaster) {
+    bandwidth = 100 * MEGABYTE;
+    agents.get(0).hostRate = 20 * MEGABYTE;
+    IntStream.range(0, 3).forEach(index -> new Flow(index, "full", TrafficClass.FULL, UNLIMITED));
+    measureBurstMillis(10, 2 * MEGABYTE);
+    Flow burst = new Flow(0, "burst", TrafficClass.LIVE_LOG, megabytes * MEGABYTE);
+    advanceTime(150);
+    long startBytes = burst.unsentBytes;
+
+    advanceTime(100);
+
+    assertThat(startBytes - burst.unsentBytes).isGreaterThan(3 * MEGABYTE);
+    assertThat(startBytes - burst.unsentBytes > 5 * MEGABYTE).isEqualTo(isFaster);
   }
 
   @Test
