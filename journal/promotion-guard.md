@@ -38,5 +38,4 @@ All four have one cause: a stored tombstone does not say whether the source has 
 
 ## Open
 
-- A baseline omits a tombstone that an earlier one covers. If a purge that was selected between the two is logged after the baseline, the standby lacks the live one.
 - A region reads all purges of its table, once, at its first backdated write under a tombstone.

@@ -31,10 +31,11 @@ public final class CellResolver implements CellCursor {
   private final Rules rules;
   private final @Nullable Predicate<Cell> scope;
   private final Map<byte[], FamilyResolver> resolvers = new TreeMap<>(Arrays::compareUnsigned);
-  private final @Nullable MaskedCells maskedCells;
   private final List<Purge> laterPurges;
   private final Discards discards = new Discards();
+  private @Nullable MaskedCells maskedCells;
   private boolean keepsOutlivingVersions;
+  private boolean keepsCoveredTombstones;
   private @Nullable FamilyResolver resolver;
   private @Nullable Cell columnStart;
   private @Nullable Cell reset;
@@ -91,6 +92,10 @@ public final class CellResolver implements CellCursor {
       CellCursor raw, Rules rules, boolean keepsOutlivingVersions) {
     CellResolver cells = new CellResolver(raw, rules, null, List.of());
     cells.keepsOutlivingVersions = keepsOutlivingVersions;
+    if (keepsOutlivingVersions && rules.endTime() == Long.MAX_VALUE) {
+      cells.keepsCoveredTombstones = true;
+      cells.maskedCells = new MaskedCells(rules.schema(), rules.ttlTime());
+    }
     return rules.schema().families().stream().anyMatch(LayeredHistory::hasLayers)
         ? new LayeredHistory(cells, rules.schema())
         : cells;
@@ -112,7 +117,8 @@ public final class CellResolver implements CellCursor {
 
   /**
    * As {@link #resolve(CellCursor, TableSchema, List, long)}, for a copy that follows the source:
-   * the excess versions of {@link ExpiryCounter} are added.
+   * the excess versions of {@link ExpiryCounter} are added, and the tombstones among the {@link
+   * MaskedCells}.
    */
   public static CellCursor resolveWithOutlivingVersions(
       CellCursor raw, TableSchema schema, List<Purge> purges, long ttlTime) {
@@ -173,9 +179,12 @@ public final class CellResolver implements CellCursor {
       }
       boolean canonical = accept(cell);
       boolean kept = canonical || (keepsOutlivingVersions && isOutliving(cell));
-      if (maskedCells != null && (kept || isRetained(maskedCells, cell))) {
+      kept = kept || (maskedCells != null && isRetained(maskedCells, cell));
+      if (kept && maskedCells != null) {
         maskedCells.trackCell(cell);
-        return rules.endTime() == SNAPSHOT_END_TIME ? updateMark(cell, canonical) : cell;
+        if (!keepsCoveredTombstones) {
+          return rules.endTime() == SNAPSHOT_END_TIME ? updateMark(cell, canonical) : cell;
+        }
       }
       if (kept) {
         return rules.endTime() == Long.MAX_VALUE && !(resolver instanceof KeptDeletesResolver)
@@ -199,6 +208,11 @@ public final class CellResolver implements CellCursor {
   }
 
   private boolean isRetained(MaskedCells masked, Cell cell) {
+    if (keepsCoveredTombstones) {
+      return cell.type().isTombstone()
+          && masked.outlivesTombstones(cell)
+          && !(reset != null && resolver != null && resolver.isLostTombstone(reset, cell));
+    }
     return masked.outlivesTombstones(cell)
         && (rules.endTime() == SNAPSHOT_END_TIME
             || laterPurges.stream().anyMatch(purge -> masked.isUnmaskedBy(purge, cell)));

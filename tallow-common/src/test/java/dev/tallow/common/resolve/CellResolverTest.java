@@ -50,6 +50,16 @@ class CellResolverTest {
   }
 
   @Test
+  void standbyGetsACoveredTombstoneThatALaterPurgeCanLeave() throws IOException {
+    add(DELETE_COLUMN, 40).add(DELETE_FAMILY, 100).add(DELETE_COLUMN, 60).add(PUT, 70);
+    assertThat(
+            describe(
+                CellResolver.resolveWithOutlivingVersions(
+                    sort(history), createSchema(1, false), List.of(), 0)))
+        .containsExactly("DELETE_FAMILY@100#2", "DELETE_COLUMN@60#3");
+  }
+
+  @Test
   void purgedTombstoneMasksOnlyTheCellsOfItsCompaction() throws IOException {
     add(DELETE_COLUMN, 100).add(PUT, 60).add(PUT, 50);
     var purge = new Operation.PurgeTombstones("t", KeyRange.ALL, NAME, 2);

@@ -63,7 +63,10 @@ public interface TenantImage extends Closeable {
      */
     CellCursor read(KeyRange range, KeyRange span, long ttlTime) throws IOException;
 
-    /** As {@link #read}, with the excess versions that a cell's own TTL can uncover later. */
+    /**
+     * As {@link #read}, with the excess versions that a cell's own TTL can uncover later, and the
+     * covered tombstones that a later purge can.
+     */
     CellCursor readForStandby(KeyRange range, KeyRange span, long ttlTime) throws IOException;
 
     /** Returns the cells from which {@link #read} selects, with the deleted and expired ones. */
