@@ -7,4 +7,3 @@
 - **Rejected:** storing the bound with the applier's mark. An interrupted step has written tombstones that its mark does not cover.
 - **Cost:** Without the catalog's bound, a region that stores a timestamp ahead of the clock, or a discard marker, reads the row's tombstones for each put.
 - **Test:** `RoleCases.offlinePromotionShowsAPutBelowAStaleTombstoneAheadOfTheClock`, `PromotionCases.fencedCopyShowsAPutBelowAPurgedTombstone`.
-- **Open:** After either promotion, or any forced one, the catalog forgets the site's stale tombstones. If that site later becomes the standby by a switchover, the applier allows only for those below the boundary's time. By reading, one with a later timestamp then hides puts at the standby.

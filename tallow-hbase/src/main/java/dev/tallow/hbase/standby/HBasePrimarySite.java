@@ -30,6 +30,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.hadoop.hbase.HConstants;
 import org.apache.hadoop.hbase.HRegionLocation;
+import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.hbase.TableName;
@@ -91,23 +92,23 @@ public final class HBasePrimarySite implements Closeable {
     }
   }
 
-  /** See {@link PrimarySite#readMaxSequenceId}. Table hbase:meta has disabled regions too. */
-  public long readMaxSequenceId(String namespace) throws IOException {
+  /** See {@link PrimarySite#readBounds}. Table hbase:meta has disabled regions too. */
+  public PrimarySite.StoredBounds readBounds(String namespace) throws IOException {
     try (Admin admin = rpcSite.getConnection().getAdmin()) {
+      Future<NamespaceDescriptor> descriptor =
+          IoFutures.call(() -> admin.getNamespaceDescriptor(namespace), readExecutor);
+      List<List<HRegionLocation>> locations =
+          IoFutures.mapAll(NamespaceTables.listNames(admin, namespace), this::listLocations);
+      Map<String, String> properties = IoFutures.getResult(descriptor).getConfiguration();
       // A former standby's region passes this id only after its opening.
-      Future<String> purgedId =
-          IoFutures.call(
-              () ->
-                  admin
-                      .getNamespaceDescriptor(namespace)
-                      .getConfiguration()
-                      .getOrDefault(Fence.PURGED_SEQUENCE_ID_PROPERTY, "0"),
-              readExecutor);
-      return IoFutures.mapAll(NamespaceTables.listNames(admin, namespace), this::listLocations)
-          .stream()
-          .flatMap(List::stream)
-          .map(HRegionLocation::getSeqNum)
-          .reduce(Long.parseLong(IoFutures.getResult(purgedId)), Math::max);
+      long purgedId =
+          Long.parseLong(properties.getOrDefault(Fence.PURGED_SEQUENCE_ID_PROPERTY, "0"));
+      return new PrimarySite.StoredBounds(
+          locations.stream()
+              .flatMap(List::stream)
+              .map(HRegionLocation::getSeqNum)
+              .reduce(purgedId, Math::max),
+          Long.parseLong(properties.getOrDefault(Fence.STALE_TIMESTAMP_PROPERTY, "-1")));
     }
   }
 

@@ -302,11 +302,13 @@ public record PrimaryCoordinator(
     if (!standby.isCurrent()) {
       return applyRecord(record.getPrimarySite().getOther(), standby);
     }
-    long sequenceId = sites.apply(record.getPrimarySite()).readMaxSequenceId(catalog.getTenant());
-    long minNumber = Term.computeNumberAbove(sequenceId);
+    PrimarySite.StoredBounds bounds =
+        sites.apply(record.getPrimarySite()).readBounds(catalog.getTenant());
+    long minNumber = Term.computeNumberAbove(bounds.maxSequenceId());
     if (minNumber > Math.max(record.getTerm().number() + 1, Term.MAX_NUMBER / 2)) {
       // A false report of the source must leave numbers for later promotions.
-      return cancelSwitchover(record, "a region of the primary has sequence id " + sequenceId);
+      return cancelSwitchover(
+          record, "a region of the primary has sequence id " + bounds.maxSequenceId());
     }
     return commitIfUnchanged(
         record,
@@ -314,7 +316,7 @@ public record PrimaryCoordinator(
           update.appendIdleRange();
           if (TermChanges.isAppliedThrough(update.getState(), barrier.getAsLong())
               && update.getState().standby().replica().mark() <= standby.state().mark()) {
-            TermChanges.completeDrain(update, minNumber, termId);
+            TermChanges.completeDrain(update, minNumber, termId, bounds.maxStaleTimestamp());
           }
         });
   }

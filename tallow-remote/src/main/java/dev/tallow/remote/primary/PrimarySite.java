@@ -39,11 +39,17 @@ public interface PrimarySite {
   }
 
   /**
-   * Returns a sequence id that lies below the same term floors as the greatest one of the tenant's
-   * regions. A table that was cloned from another tenant has the ids of that tenant's term.
+   * What a primary stores that its log does not show.
+   *
+   * @param maxSequenceId lies below the same term floors as the greatest id of its regions. A table
+   *     that was cloned from another tenant has the ids of that tenant's term.
+   * @param maxStaleTimestamp bounds the stale tombstones from its time as a standby; negative if it
+   *     has none
    */
-  default long readMaxSequenceId(TenantId tenant) throws IOException {
-    return 0;
+  record StoredBounds(long maxSequenceId, long maxStaleTimestamp) {}
+
+  default StoredBounds readBounds(TenantId tenant) throws IOException {
+    return new StoredBounds(0, -1);
   }
 
   /**

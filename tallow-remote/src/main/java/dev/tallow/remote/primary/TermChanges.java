@@ -77,13 +77,15 @@ public final class TermChanges {
    * Starts a tentative term of the standby. The drained site has the same data, so it follows the
    * log from the boundary, and the chains continue.
    */
-  static void completeDrain(CatalogUpdate update, long minNumber, long termId) {
+  static void completeDrain(
+      CatalogUpdate update, long minNumber, long termId, long maxStaleTimestamp) {
     long boundary = update.getState().logEnd() + 1;
     StandbyControl.recordCopy(update, boundary);
     StandbyState standby = update.getState().standby();
     // The drained site may still have the stale tombstones of an earlier time as the standby.
+    long timestamp = Math.max(boundary, maxStaleTimestamp);
     var tombstones =
-        standby.replica().tombstones().merge(new StandbyState.Tombstones(boundary, boundary));
+        standby.replica().tombstones().merge(new StandbyState.Tombstones(timestamp, timestamp));
     StandbyState.Replica content =
         standby.replica().withFencedEpoch(0).withCompletedWrites(tombstones, 0, 0);
     update.add(

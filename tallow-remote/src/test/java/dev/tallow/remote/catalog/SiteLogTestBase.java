@@ -59,8 +59,8 @@ abstract class SiteLogTestBase {
     }
 
     @Override
-    public long readMaxSequenceId(TenantId tenant) {
-      return maxSequenceId;
+    public StoredBounds readBounds(TenantId tenant) {
+      return new StoredBounds(maxSequenceId, -1);
     }
 
     @Override

@@ -55,8 +55,8 @@ final class ServedSite implements PrimarySite {
   }
 
   @Override
-  public long readMaxSequenceId(TenantId tenant) throws IOException {
-    return clusters.getStandby(site).getRecords().readMaxSequenceId(tenant.name());
+  public StoredBounds readBounds(TenantId tenant) throws IOException {
+    return clusters.getStandby(site).getRecords().readBounds(tenant.name());
   }
 
   @Override

@@ -254,7 +254,7 @@ interface RoleCases {
     rig.admin.disableTable(clone);
 
     try (HBasePrimarySite site = new HBasePrimarySite(rig.site)) {
-      assertThat(site.readMaxSequenceId("ids_clone") >> 44).isEqualTo(3);
+      assertThat(site.readBounds("ids_clone").maxSequenceId() >> 44).isEqualTo(3);
     }
   }
 

@@ -72,7 +72,7 @@ final class SwitchoverCase {
         .isEqualTo("source");
     for (Site target : List.of(Site.REMOTE, Site.SOURCE)) {
       byte[] purgedRow = Bytes.toBytes("purged" + counter.get());
-      purgeTombstone(getOther(target), purgedRow);
+      purgeTombstone(getOther(target), purgedRow, 100);
       switchUnderLoad(target, "standby", "switchover", TENANT, "--to", target.toString());
       try (Table table = fixture.getConnection(target).getTable(PURGED_TABLE)) {
         table.put(new Put(purgedRow).addColumn(FAMILY, FAMILY, 50, FAMILY));
@@ -96,6 +96,9 @@ final class SwitchoverCase {
 
   /** Follows {@link #checkBothDirections}, which leaves the source primary. */
   void checkForcedPromotionAndFailback() throws Exception {
+    byte[] purgedRow = Bytes.toBytes("future");
+    purgeTombstone(Site.SOURCE, purgedRow, 1_000 * System.currentTimeMillis());
+    fixture.runJson("wait", TENANT, "--time", "now", "--consumer", "standby");
     fixture.getCluster().setLinkUp(false);
     int unsentRow = putRow(Site.SOURCE);
     acknowledgedRows.remove(unsentRow);
@@ -132,6 +135,17 @@ final class SwitchoverCase {
     fixture.runJson("wait", TENANT, "--time", "now", "--consumer", "standby");
     assertThat(readRows(Site.REMOTE, TABLE)).containsAll(acknowledgedRows);
     assertThat(countFulls()).isEqualTo(fullCount);
+    assertPutReachesStandby(purgedRow);
+  }
+
+  /** The remote site has had a stale tombstone of {@code row} since before it was primary. */
+  private void assertPutReachesStandby(byte[] row) throws Exception {
+    try (Table primary = fixture.getConnection(Site.SOURCE).getTable(PURGED_TABLE);
+        Table standby = fixture.getConnection(Site.REMOTE).getTable(PURGED_TABLE)) {
+      primary.put(new Put(row).addColumn(FAMILY, FAMILY, FAMILY));
+      fixture.runJson("wait", TENANT, "--time", "now", "--consumer", "standby");
+      assertThat(standby.exists(new Get(row))).as("put below a stale tombstone").isTrue();
+    }
   }
 
   /**
@@ -202,10 +216,10 @@ final class SwitchoverCase {
   }
 
   /** The standby keeps the tombstone, which would mask a later put with a lower timestamp. */
-  private void purgeTombstone(Site site, byte[] row) throws Exception {
+  private void purgeTombstone(Site site, byte[] row, long timestamp) throws Exception {
     try (Admin admin = fixture.getConnection(site).getAdmin();
         Table table = fixture.getConnection(site).getTable(PURGED_TABLE)) {
-      table.delete(new Delete(row, 100));
+      table.delete(new Delete(row, timestamp));
       fixture.runJson("wait", TENANT, "--time", "now", "--consumer", "standby");
       admin.flush(PURGED_TABLE);
       admin.majorCompact(PURGED_TABLE);
