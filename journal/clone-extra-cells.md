@@ -30,14 +30,8 @@ Only the last was built; the others were rejected by reading HBase's source.
 
 ## Cost
 
-A store with k inherited files opens k scanners for each one that a read uses, until its first compaction. Not measured. Backdated puts and version deletes no longer wait for a compaction.
+A store with k inherited files opens k scanners for each one that a read uses, until its first compaction. Its reads then take [two to five times the CPU](promoted-extra-cells.md). Backdated puts and version deletes no longer wait for a compaction.
 
 ## Promoted copies have the same faults
 
-`CloneRestoreIT.promotedCopyAnswersLikeARestoreFromTheRepositoryInALaterHistory` is expected to fail. In it, gets with a time range return overwritten values. Its later stages agree, probably because the bulk load makes the guard compact the copy. A promoted copy has no hiding at all, so by reading a version delete, a conditional write or a raised limit can return such a value too.
-Stock HBase gives the same answers until it compacts, but the source may have compacted long before. The reader was not extended to them, because it would need all of this:
-
-- A durable boundary and the limits, written by each way to make a copy writable, with a flush of the applier's cells before the first client's write.
-- One boundary for each term. A primary that becomes a standby must go on hiding, and is promoted again over both sets of files.
-- The rules for TTLs, `KEEP_DELETED_CELLS`, `NEW_VERSION_BEHAVIOR` and MOB, which clones exclude.
-- The same cells in fulls and in the log of a raised limit, and a read cost that a primary can bear.
+[The reader was tried there](promoted-extra-cells.md), and was too slow for a primary.
