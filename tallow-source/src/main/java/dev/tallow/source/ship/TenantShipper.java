@@ -48,8 +48,7 @@ final class TenantShipper {
   /** Bounds how long a notified change of another process to the queue goes unnoticed. */
   private static final long REFRESH_MILLIS = 2000;
 
-  private static final Backoff BACKOFF =
-      new Backoff(Duration.ofMillis(250), Duration.ofSeconds(16));
+  private static final Backoff BACKOFF = new Backoff(Duration.ofMillis(250), Duration.ofSeconds(8));
   private static final long DROP_REPEAT_MILLIS = 30_000;
   private static final int MAX_SHIPMENT_COUNT = 128;
 
