@@ -67,5 +67,5 @@ Each agent wakes one thread 500 times a second, and each heartbeat has about 200
 
 One run of `bench ci --rate 1MB/s --agents 2 --peak-faults 130s --faults host-silent`, with logs, had a worst age of 14.1 s at the start and 9.8 s at the return.
 
-- **At the start,** the agent that took over a shard waited 5 s for the silent master's clock, as in a first pass, although it had a connection.
+- **At the start,** the agent that took over a shard waited 5 s for the silent master's clock, as in a first pass, although it had a connection. It now waits 1 s. A second run had 12.4 s before that change and 5.8 s after it, but the later build also had other changes to passes.
 - **At the return,** the RegionServer aborted and closed its WAL, while no master was active to fence it. A closed WAL of an unfenced server may have an unlinked successor, so there is no stored sample, and its tenants wait for a master. This is open.

@@ -342,6 +342,11 @@ public final class HBaseWalSource implements WalSource, Closeable {
     return findClockReading(client.sampleMaster(SampleService.Purpose.CLOCK));
   }
 
+  @Override
+  public boolean hasReachedMaster() {
+    return client.hasReachedMaster();
+  }
+
   private static Optional<ClockReading> findClockReading(ServerSample sample) {
     return sample.time() == 0
         ? Optional.empty()

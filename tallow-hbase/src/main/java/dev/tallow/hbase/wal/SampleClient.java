@@ -22,6 +22,7 @@ final class SampleClient implements Closeable {
 
   private final Configuration configuration;
   private @Nullable Connection connection;
+  private volatile boolean hasReachedMaster;
 
   SampleClient(Configuration siteConfiguration) {
     configuration = new Configuration(siteConfiguration);
@@ -32,8 +33,14 @@ final class SampleClient implements Closeable {
 
   ServerSample sampleMaster(SampleService.Purpose purpose) throws IOException {
     try (Admin admin = getConnection().getAdmin()) {
-      return SampleService.requestSample(admin.coprocessorService(), purpose);
+      ServerSample sample = SampleService.requestSample(admin.coprocessorService(), purpose);
+      hasReachedMaster = true;
+      return sample;
     }
+  }
+
+  boolean hasReachedMaster() {
+    return hasReachedMaster;
   }
 
   /** Whether the active master counts {@code server} as running. */

@@ -36,7 +36,8 @@ final class ReferenceClock {
 
   /** Returns how far the reference clock is ahead of the local one. */
   ClockOffset measureOffset() throws InterruptedException {
-    if (!connected) {
+    // A shard that this process takes over from a silent host must not wait for that host's master.
+    if (!connected && !source.hasReachedMaster()) {
       // Otherwise each start of an agent would give its first pass an error of many seconds.
       calls.callEach(ACTION, List.of(NAME), CONNECT_TIMEOUT, name -> source.readReferenceClock());
       connected = true;

@@ -122,6 +122,11 @@ public interface WalSource {
     return Optional.empty();
   }
 
+  /** Whether the master has answered this process, so that no call has to connect to HBase. */
+  default boolean hasReachedMaster() {
+    return false;
+  }
+
   /** Lists the tenants that may have had a region on the server before this call. */
   Set<String> listTenantsOn(String server) throws IOException;
 

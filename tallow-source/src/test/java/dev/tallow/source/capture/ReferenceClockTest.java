@@ -16,10 +16,17 @@ class ReferenceClockTest {
   private long masterLeadMillis;
   private long requestMillis = 1;
   private boolean masterSilent;
+  private boolean hasReachedMaster;
+  private int requestCount;
   private final InstantSource localClock = () -> Instant.ofEpochMilli(localTime);
   private final ReferenceClock clock =
       new ReferenceClock(
-          Reflection.newProxy(WalSource.class, (proxy, method, arguments) -> readMasterClock()),
+          Reflection.newProxy(
+              WalSource.class,
+              (proxy, method, arguments) ->
+                  method.getName().equals("hasReachedMaster")
+                      ? hasReachedMaster
+                      : readMasterClock()),
           new ServerCalls(Runnable::run, new Stalls(localClock)),
           localClock);
 
@@ -52,6 +59,14 @@ class ReferenceClockTest {
   }
 
   @Test
+  void takeoverOfAShardWaitsForNoSecondConnection() throws InterruptedException {
+    hasReachedMaster = true;
+    masterSilent = true;
+    clock.measureOffset();
+    assertThat(requestCount).isOne();
+  }
+
+  @Test
   void masterThatIsAnHourAheadIsAnErrorAndNoCorrection() throws InterruptedException {
     masterLeadMillis = 3_600_000;
 
@@ -74,6 +89,7 @@ class ReferenceClockTest {
   }
 
   private Optional<WalSource.ClockReading> readMasterClock() throws IOException {
+    requestCount++;
     if (masterSilent) {
       throw new IOException("the master does not answer");
     }
