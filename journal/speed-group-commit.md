@@ -57,6 +57,17 @@ The [agents' detector](speed-slow-agent.md) decides. A second threshold was adde
 
 These runs precede changes 4 and 6. The maxima are the seconds until the move. The return of the work cost 1 to 3 s, and once 8 s at a load of 234; that cause is unknown.
 
+`bench live ci --servers 3` then ran beside a full, with one server stopped for 2.9 s of every 3 during 45 s. No run had a wrong row; the first two missed the write rate.
+
+| build | worst age, s: median; maximum | worst lag, s: median; maximum | load |
+| --- | --- | --- | --- |
+| all changes | 1.6; 11.6 | 2.4; 12.9 | 152 |
+| 43b28150 | 1.5; 10.8 | 20; 55 | 182 |
+| all changes | 1.1; 12.2 | 1.7; 14.2 | 81 |
+
+**So the standbys gained, and the greatest age did not: it misses the target of 10 s.** In the last run the refusal reached the agent one period after the detection. Frames had timed out by then, and seven ranges crossed as segments.
+The server now ends its sessions within 15 ms of the detection. One run of that, at a load of 224 and stopped before its checks, peaked at 10 s. The other servers know of the slowdown at once, and could tell the agents.
+
 The first version lifted its refusal for seconds at a time. It compared the other servers' presence records with a time after reading them, and a server that runs for 0.1 s in 3 needs longer for that than they last.
 
 A takeover made each standby fold its tenant, with two requests for each pack of the other server. In one run of C a standby lagged by 22 s, which led to change 6. It may also be why a killed server's standbys [lagged by 32 s](failures-results.md).

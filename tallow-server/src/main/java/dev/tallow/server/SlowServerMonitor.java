@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
 final class SlowServerMonitor {
   static final String CAUSE = "this server is slow, and has left its tenants to the others";
 
-  private static final Duration INTERVAL = Duration.ofMillis(50);
+  /** A server that runs only briefly must refuse in the period in which it is found slow. */
+  private static final Duration INTERVAL = Duration.ofMillis(15);
+
   private static final Duration PRESENCE_INTERVAL = Duration.ofSeconds(3);
 
   private final Ownership membership;

@@ -169,6 +169,10 @@ public final class LinkListener implements Closeable {
   private void maintainSessions() {
     Duration timeout = settings.get().get(LinkSettings.TIMEOUT).multipliedBy(2);
     sessions.values().forEach(session -> session.maintainSession(timeout));
+    closeSessionsIfRefused();
+  }
+
+  private void closeSessionsIfRefused() {
     Status status = refusal;
     if (status != null) {
       sessions.values().forEach(session -> session.getControlConnection().close(status));
@@ -180,6 +184,7 @@ public final class LinkListener implements Closeable {
    */
   public void setRefusal(@Nullable String cause) {
     refusal = cause == null ? null : Status.UNAVAILABLE.withDescription(cause);
+    closeSessionsIfRefused();
   }
 
   /** Whether any agent has sent a message within {@code link.timeout}. */
