@@ -1,38 +1,51 @@
 package dev.tallow.source.capture;
 
+import com.google.common.collect.Multimaps;
 import com.google.common.primitives.Bytes;
+import dev.tallow.common.store.IoFutures;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executor;
 
 /**
  * Computes the slices of a held batch from its WALs. A WAL may have lost entries since, so only a
  * slice's checksum proves a result.
+ *
+ * @param readers on which the streams are read concurrently
  */
-record BatchReplay(WalSource source) {
+record BatchReplay(WalSource source, Executor readers) {
   /** The contents by tenant, and the losses that the WALs' reads reported. */
   record Result(Map<String, byte[]> contents, List<WalSource.Loss> losses) {}
 
+  private record RangeResult(Map<String, SliceCodec> codecs, List<WalSource.Loss> losses) {}
+
   /** Omits those of {@code tenants} that have no cells. */
   Result replayBatch(HeldBatch batch, Set<String> tenants) throws IOException {
-    Map<String, List<byte[]>> pieces = new HashMap<>();
     // After a rollback of the spool, a batch can refer to a server that is retired.
     Set<String> servers = source.listServers();
+    List<HeldBatch.ReadRange> ranges =
+        batch.reads().stream().filter(range -> servers.contains(range.server())).toList();
+    Map<HeldBatch.ReadRange, RangeResult> results = new HashMap<>();
+    IoFutures.callAll(prepareStreamReplays(ranges, tenants), readers).forEach(results::putAll);
+    Map<String, List<byte[]>> pieces = new HashMap<>();
     List<WalSource.Loss> losses = new ArrayList<>();
-    for (HeldBatch.ReadRange range : batch.reads()) {
-      if (servers.contains(range.server())) {
-        replayRange(range, tenants, losses)
-            .forEach(
-                (tenant, codec) -> {
-                  codec.closeFrame();
+    for (HeldBatch.ReadRange range : ranges) {
+      RangeResult result = Objects.requireNonNull(results.get(range));
+      losses.addAll(result.losses());
+      result
+          .codecs()
+          .forEach(
+              (tenant, codec) ->
                   pieces
                       .computeIfAbsent(tenant, name -> new ArrayList<>())
-                      .addAll(codec.listFrames());
-                });
-      }
+                      .addAll(codec.listFrames()));
     }
     Map<String, byte[]> contents = new HashMap<>();
     pieces.forEach(
@@ -40,9 +53,29 @@ record BatchReplay(WalSource source) {
     return new Result(contents, losses);
   }
 
-  private Map<String, SliceCodec> replayRange(
-      HeldBatch.ReadRange range, Set<String> tenants, List<WalSource.Loss> losses)
+  /** Returns one call for each stream, since a stream's reader has one position. */
+  private List<Callable<Map<HeldBatch.ReadRange, RangeResult>>> prepareStreamReplays(
+      List<HeldBatch.ReadRange> ranges, Set<String> tenants) {
+    List<Callable<Map<HeldBatch.ReadRange, RangeResult>>> replays = new ArrayList<>();
+    for (Collection<HeldBatch.ReadRange> streamRanges :
+        Multimaps.index(ranges, range -> new StreamId(range.server(), range.stream()))
+            .asMap()
+            .values()) {
+      replays.add(
+          () -> {
+            Map<HeldBatch.ReadRange, RangeResult> results = new HashMap<>();
+            for (HeldBatch.ReadRange range : streamRanges) {
+              results.put(range, replayRange(range, tenants));
+            }
+            return results;
+          });
+    }
+    return replays;
+  }
+
+  private RangeResult replayRange(HeldBatch.ReadRange range, Set<String> tenants)
       throws IOException {
+    List<WalSource.Loss> losses = new ArrayList<>();
     Map<String, SliceCodec> codecs = new HashMap<>();
     WalPosition position = range.from();
     long time = range.firstTime();
@@ -66,7 +99,8 @@ record BatchReplay(WalSource source) {
         }
       }
       if (read.reachedEnd()) {
-        return codecs;
+        codecs.values().forEach(SliceCodec::closeFrame);
+        return new RangeResult(codecs, losses);
       }
       if (read.next().equals(position)) {
         throw new IOException("the replay of %s does not advance at %s".formatted(range, position));

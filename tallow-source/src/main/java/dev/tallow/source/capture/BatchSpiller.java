@@ -1,5 +1,6 @@
 package dev.tallow.source.capture;
 
+import com.google.common.collect.Lists;
 import dev.tallow.common.config.CaptureSettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.model.Gap;
@@ -9,12 +10,14 @@ import dev.tallow.common.work.LogStage;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -35,6 +38,9 @@ public final class BatchSpiller {
 
   private static final int MAX_CONCURRENT_WRITES = 4;
 
+  /** Each takes a connection and a thread of the holder. */
+  private static final int MAX_CONCURRENT_FETCHES = 16;
+
   private static final Gap UNREPLAYABLE =
       new Gap(
           Gap.Cause.CAPTURE_LOSS,
@@ -50,13 +56,13 @@ public final class BatchSpiller {
     this(shards, shard, source, settings, Runnable::run);
   }
 
-  /** Batches are written concurrently on {@code writers}. */
+  /** Batches are fetched, replayed and written concurrently on {@code writers}. */
   public BatchSpiller(
       Shards shards, Shard shard, WalSource source, Supplier<Settings> settings, Executor writers) {
     this.writers = writers;
     this.shards = shards;
     this.shard = shard;
-    this.replay = new BatchReplay(source);
+    this.replay = new BatchReplay(source, writers);
     this.settings = settings;
   }
 
@@ -94,6 +100,7 @@ public final class BatchSpiller {
     List<Slice> unwritten = new ArrayList<>();
     List<Shard.Content> contents = new ArrayList<>();
     List<Callable<List<Slice>>> writes = new ArrayList<>();
+    Set<HeldBatch.Holder> failedHolders = new HashSet<>();
     for (HeldBatch batch : listBatches(state, getMaxHoldMillis() / 2)) {
       List<Slice> slices =
           state.slices().stream()
@@ -105,7 +112,7 @@ public final class BatchSpiller {
         break;
       }
       removed.addAll(slices);
-      BatchReplay.Result result = readContents(batch, slices);
+      BatchReplay.Result result = readContents(batch, slices, failedHolders);
       for (Slice slice : slices) {
         byte[] content = result.contents().get(slice.tenant());
         if (content != null && Checksums.compute(content) == getExtent(slice).checksum()) {
@@ -132,9 +139,19 @@ public final class BatchSpiller {
     LogStage.SPILL.recordSince(startNanos);
   }
 
-  private BatchReplay.Result readContents(HeldBatch batch, List<Slice> slices) throws IOException {
+  /** A holder that fails is added to {@code failedHolders}, so that it costs only one timeout. */
+  private BatchReplay.Result readContents(
+      HeldBatch batch, List<Slice> slices, Set<HeldBatch.Holder> failedHolders) throws IOException {
     BatchMemory memory = shards.getExchange().getMemory();
     if (!memory.hasBatch(batch.name())) {
+      if (shards.getExchange().isPeer(batch.holder()) && !failedHolders.contains(batch.holder())) {
+        try {
+          return new BatchReplay.Result(fetchContents(batch, slices), List.of());
+        } catch (IOException e) {
+          LOG.info("replaying the batches of {}: {}", batch.holder(), e.getMessage());
+          failedHolders.add(batch.holder());
+        }
+      }
       return replay.replayBatch(
           batch, slices.stream().map(Slice::tenant).collect(Collectors.toSet()));
     }
@@ -146,6 +163,30 @@ public final class BatchSpiller {
           memory.readRange(batch.name(), extent.offset(), extent.length()).orElseThrow());
     }
     return new BatchReplay.Result(contents, List.of());
+  }
+
+  /** A replay parses every tenant's entries, although few slices of an old batch remain. */
+  private Map<String, byte[]> fetchContents(HeldBatch batch, List<Slice> slices)
+      throws IOException {
+    Map<String, byte[]> contents = new ConcurrentHashMap<>();
+    List<Callable<Integer>> fetches = new ArrayList<>();
+    for (List<Slice> group : Lists.partition(slices, slices.size() / MAX_CONCURRENT_FETCHES + 1)) {
+      fetches.add(
+          () -> {
+            for (Slice slice : group) {
+              Slice.Extent extent = getExtent(slice);
+              byte[] content =
+                  shards.getExchange().fetchRange(batch, extent.offset(), extent.length());
+              if (Checksums.compute(content) != extent.checksum()) {
+                throw new IOException("a slice of %s fails its checksum".formatted(batch.name()));
+              }
+              contents.put(slice.tenant(), content);
+            }
+            return group.size();
+          });
+    }
+    IoFutures.callAll(fetches, writers);
+    return contents;
   }
 
   /** The gap has the cause of its WAL's loss, such as a release at the cap, if that is known. */

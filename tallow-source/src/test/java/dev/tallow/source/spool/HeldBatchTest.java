@@ -256,8 +256,23 @@ class HeldBatchTest {
   }
 
   @Test
+  void aSuccessorStoresTheSlicesOfARunningHolderWithoutTheirWal() throws Exception {
+    List<Long> checksums = List.of(holder.readChecksum("a"), holder.readChecksum("b"));
+    Agent successor = new Agent();
+    wal.subList(1, wal.size()).clear();
+
+    successor.spiller.spillIfDue();
+
+    assertThat(List.of(successor.getSlice("a"), successor.getSlice("b")))
+        .allMatch(slice -> slice.lostRange() == null && !HeldBatch.isHeld(slice.extent()));
+    assertThat(List.of(successor.readChecksum("a"), successor.readChecksum("b")))
+        .isEqualTo(checksums);
+  }
+
+  @Test
   void onlyTheTenantWhoseEntryIsLostGetsAGap() throws Exception {
     long checksum = holder.readChecksum("a");
+    reachableAgents.clear();
     Agent successor = new Agent();
     successor.shards.refresh();
     wal.remove(wal.size() - 1);
@@ -273,6 +288,7 @@ class HeldBatchTest {
     Gap gap = new Gap(Gap.Cause.CAP_BREACH, "the WAL was released at the cap");
     walLosses.add(new WalSource.Loss("file", Set.of("a", "b"), gap));
     wal.subList(1, wal.size()).clear();
+    reachableAgents.clear();
     Agent successor = new Agent();
 
     successor.spiller.spillIfDue();
