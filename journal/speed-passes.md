@@ -39,14 +39,14 @@ L3 is unchanged: an agent sees a commit only after its writer has confirmed it i
 
 Two agents with a third of the target: 1,334 tenants and 40 RegionServers. At 133 MB/s and with a warm JVM, both builds keep every batch in memory, with a worst age of 3.2 s, and 4.7 and 4.4 s at p99 (one run). So the collapse needs a trigger. These runs write 100 MB/s, and read no WAL for the first 15 of 80 s.
 
-| load average | 126 | 215 |
-| --- | --- | --- |
-| MB/s confirmed | 64, 85 | 28, 41 |
-| bytes read per byte of batches written | 5.6, 3.0 | 5.2, 3.2 |
-| median tenant's age at the end, s | 14, 8 | 52, 44 |
-| worst tenant's | 61 and rising, 35 and level | 73, 69 |
+| load average | 126 | 215 | 225 |
+| --- | --- | --- | --- |
+| MB/s confirmed | 64, 85 | 28, 41 | 78, 99 |
+| bytes read per byte of batches written | 5.6, 3.0 | 5.2, 3.2 | 6.1, 3.1 |
+| median tenant's age at the end, s | 14, 8 | 52, 44 | 15, 10 |
+| worst tenant's | 61 and rising, 35 and level | 73, 69 | 48, 18 and falling |
 
-**Neither build had drained.**
+The third pair was already about 15 s behind when the reads stopped. **Neither build had drained.**
 
 | cause | change |
 | --- | --- |
