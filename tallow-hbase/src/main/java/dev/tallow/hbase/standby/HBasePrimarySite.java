@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -106,6 +107,8 @@ public final class HBasePrimarySite implements Closeable {
       return new PrimarySite.StoredBounds(
           locations.stream()
               .flatMap(List::stream)
+              // A secondary replica of a disabled table can lack a location.
+              .filter(Objects::nonNull)
               .map(HRegionLocation::getSeqNum)
               .reduce(purgedId, Math::max),
           Long.parseLong(properties.getOrDefault(Fence.STALE_TIMESTAMP_PROPERTY, "-1")));

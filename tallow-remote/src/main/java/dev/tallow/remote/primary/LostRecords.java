@@ -1,9 +1,8 @@
 package dev.tallow.remote.primary;
 
 import dev.tallow.common.crypto.MasterKeys;
+import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
-import dev.tallow.remote.catalog.CatalogState;
-import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.TenantCatalog;
 import java.io.IOException;
 
@@ -12,22 +11,16 @@ public final class LostRecords {
   private LostRecords() {}
 
   /**
-   * Gives the catalog a record if {@code state} of {@code site} proves that it had one. The
+   * Gives the catalog a record if the remote site's {@code state} proves that it had one. The
    * coordinator then compares the sites, and recovers the lost terms.
    *
-   * <p>The source counts only while the catalog has a chain that a standby could extend. A standby
-   * starts none, and its offline promotion needs no acceptance as long as the catalog has no
-   * record.
+   * <p>The source is not asked. Its record outlasts a rebuilt remote site, and a recovery from it
+   * would undo a later first promotion, which writes no record.
    */
   public static void maybeCreateRecord(
-      TenantCatalog catalog, Site site, PrimarySite.State state, MasterKeys keys)
-      throws IOException {
-    CatalogState catalogState = catalog.getState();
-    SiteView view =
-        SiteView.create(
-            catalog.getTenant(), site, catalogState.controls().getPrimary(), state, keys);
-    if (view.isAhead()
-        && (site == Site.REMOTE || Chains.findNewestWindow(catalogState).isPresent())) {
+      TenantCatalog catalog, PrimarySite.State state, MasterKeys keys) throws IOException {
+    PrimaryRecord record = catalog.getState().controls().getPrimary();
+    if (SiteView.create(catalog.getTenant(), Site.REMOTE, record, state, keys).isAhead()) {
       catalog.updateControls(
           controls ->
               controls.primary() != null

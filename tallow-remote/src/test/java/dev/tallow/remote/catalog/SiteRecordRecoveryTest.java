@@ -13,8 +13,7 @@ import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.RecordTags;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the sites' records prove after the repository has lost their term. */
 class SiteRecordRecoveryTest extends SiteLogTestBase {
@@ -72,15 +71,30 @@ class SiteRecordRecoveryTest extends SiteLogTestBase {
         .hasSize(1);
   }
 
-  @ParameterizedTest
-  @CsvSource({"SOURCE, true, true", "SOURCE, false, false", "REMOTE, false, true"})
-  void eitherSiteRevealsALostRecord(Site site, boolean isAuthentic, boolean expectsRecord)
-      throws IOException {
-    storeLostTerm(isAuthentic ? keys : MasterKeys.generate());
+  @Test
+  void remoteSiteRevealsALostRecord() throws IOException {
+    storeLostTerm(MasterKeys.generate());
 
-    LostRecords.maybeCreateRecord(fixture.catalog, site, sites.get(site).readState(TENANT), keys);
+    detectLostRecord();
 
-    assertThat(fixture.catalog.refresh().controls().primary() != null).isEqualTo(expectsRecord);
+    assertThat(fixture.catalog.refresh().controls().primary()).isNotNull();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "only the remote site's answer reveals the lost term",
+      withExceptions = AssertionError.class)
+  void lostTermIsFoundAfterTheRemoteSiteWasRolledBackToo() throws IOException {
+    storeLostTerm(keys);
+    sites.get(Site.REMOTE).text = null;
+
+    detectLostRecord();
+
+    assertThat(fixture.catalog.refresh().controls().primary()).isNotNull();
+  }
+
+  private void detectLostRecord() throws IOException {
+    LostRecords.maybeCreateRecord(fixture.catalog, sites.get(Site.REMOTE).readState(TENANT), keys);
   }
 
   private void storeLostTerm(MasterKeys tagKeys) throws IOException {

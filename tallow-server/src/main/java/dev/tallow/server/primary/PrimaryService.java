@@ -4,7 +4,6 @@ import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
-import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.SealRequests;
@@ -96,12 +95,7 @@ public final class PrimaryService {
       StandbyService standbys,
       Function<Site, SealRequests> seals) {
     PrimaryService service = new PrimaryService(context, repository, standbys, seals);
-    for (Site site : Site.values()) {
-      context
-          .tasks()
-          .repeat(
-              "lost-records-" + site, () -> CHECK_INTERVAL, () -> service.detectLostRecords(site));
-    }
+    context.tasks().repeat("lost-records", () -> CHECK_INTERVAL, service::detectLostRecords);
     // While a site is silent, the checks of all other tenants wait for it.
     PartitionedJob<TenantId> job =
         new PartitionedJob<>(
@@ -191,9 +185,9 @@ public final class PrimaryService {
     }
   }
 
-  private void detectLostRecords(Site site) {
+  private void detectLostRecords() {
     try {
-      HBasePrimarySite records = standbys.getClusters().getStandby(site).getRecords();
+      HBasePrimarySite records = standbys.getClusters().getStandby(Site.REMOTE).getRecords();
       Set<String> namespaces = records.listNamespaces();
       TenantLoops.runEach(
           context.listOwnedTenants(),
@@ -201,16 +195,12 @@ public final class PrimaryService {
             if (namespaces.contains(tenant.name())
                 && repository.findControls(tenant).primary() == null) {
               LostRecords.maybeCreateRecord(
-                  repository.open(tenant), site, records.readState(tenant), readKeys());
+                  repository.open(tenant), records.readState(tenant), readKeys());
             }
           });
-    } catch (ConfigException e) {
-      // No tenant can switch over without source.hbase-config.
-      LoggerFactory.getLogger(PrimaryService.class)
-          .debug("cannot compare the {} site's records: {}", site, e.toString());
     } catch (IOException e) {
       LoggerFactory.getLogger(PrimaryService.class)
-          .warn("cannot compare the {} site's records: {}", site, e.toString());
+          .warn("cannot compare the remote site's records: {}", e.toString());
     }
   }
 

@@ -36,6 +36,7 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.Table;
+import org.apache.hadoop.hbase.client.TableDescriptorBuilder;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.awaitility.core.ThrowingRunnable;
 import org.junit.jupiter.api.Test;
@@ -252,6 +253,15 @@ interface RoleCases {
     TableName clone = TableName.valueOf("ids_clone", "clone");
     rig.admin.cloneSnapshot("ids_origin", clone);
     rig.admin.disableTable(clone);
+    // After the restore, the second replica has no location until the table is enabled.
+    TableName replicated = TableName.valueOf("ids_clone", "t");
+    rig.admin.modifyTable(
+        TableDescriptorBuilder.newBuilder(rig.admin.getDescriptor(replicated))
+            .setRegionReplication(2)
+            .build());
+    rig.admin.snapshot("ids_replicated", replicated);
+    rig.admin.disableTable(replicated);
+    rig.admin.restoreSnapshot("ids_replicated", /* takeFailSafeSnapshot= */ false);
 
     try (HBasePrimarySite site = new HBasePrimarySite(rig.site)) {
       assertThat(site.readBounds("ids_clone").maxSequenceId() >> 44).isEqualTo(3);
