@@ -12,7 +12,7 @@ If all waiting steps share each sync, a step takes 3 to 4.5 syncs however many r
 ## Method
 
 `StepRateBenchmark`: six servers repeat a target, one row and a mark, against three RegionServers with stock handler counts. A preloaded library adds 30 ms to each `fsync` of a block file, so the limit is 0.09 to 0.14 s a step.
-The machine was shared, at load averages of 25 to 70, and the first two rows are one run each.
+The machine was shared, at load averages of 25 to 70, and each row is one run.
 
 ```
 mvn -q verify -pl tallow-tests -am -Dtest=None -Dit.test=StepRateBenchmark
@@ -24,7 +24,12 @@ mvn -q verify -pl tallow-tests -am -Dtest=None -Dit.test=StepRateBenchmark
 | bounded requests, ordinary handlers, shared syncs of cell blocks | 69; 1.4 | 519; 1.5 | 2,006; 1.5 |
 | and marks as cell blocks | 161; 0.60 | 1,082; 0.71 | 4,062; 0.76 |
 
-The three changes of the second row were not measured apart.
+The three changes of the second row were not measured apart. Two more pairs alternated at load averages of 100 to 230:
+
+| steps/s; s per step | 16 | 128 | 512 |
+| --- | --- | --- | --- |
+| 43b28150 | 19; 5.1 and 18; 5.3 | 33; 24 and 34; 22 | 54; 56 and 101; 30 |
+| 8d3cbf61 | 174; 0.55 and 189; 0.51 | 1,330; 0.58 and 1,492; 0.51 | 2,001; 1.5 and 6,361; 0.48 |
 
 ## Changes
 
@@ -65,10 +70,27 @@ Two small costs went:
 - **Reads.** Concurrent writers log many puts just below their tenant's newest tombstone, and each such row was read. `RowTombstoneBounds` keeps 2,048 bounds for a tenant, in 16 kB, and any other writer of the copy discards them. `SimulationTest` fails at seed 56 if they miss a tombstone.
 - **`MarkerRelocation`** made a stream for each column, which was 2% of the CPU time. Its gain was not measured.
 
+## The reference benchmark
+
+Three alternating pairs on a machine of their own, with the files on its disk. 8d3cbf61 also has other changes. In the first two pairs the host withheld 100 to 160 s of CPU time from each run.
+
+| | 86d1aa0c | 8d3cbf61 |
+| --- | --- | --- |
+| MB/s; under 79.1 is invalid | 78.8, 81.3, 83.1 | 76.2, 78.5, 69.8 |
+| worst age, s: median | 2.6, 2.4, 1.5 | 2.1, 2.1, 2.3 |
+| p99 | 6.8, 5.1, 4.2 | 13.1, 14.3, 20.4 |
+| worst lag, s: median | 7.5, 5.7, 2.2 | 3.7, 3.6, 3.2 |
+| p99 | 13.3, 13.7, 5.4 | 16.6, 16.6, 32.3 |
+| core-s/GB: daemons | 63, 62, 55 | 72, 66, 63 |
+| standby | 73, 76, 71 | 84, 68, 71 |
+| added NameNode calls/s | 647, 619, 615 | 585, 575, 608 |
+
+**The standby's CPU time did not fall, and every run of 8d3cbf61 was invalid, with a worse p99.** In two of them the source's commits of passes took 6 and 8 s at their p99. The cause was not found.
+
 ## What stands in the way
 
 - **50 core-s/GB.** The skip list, with its share of G1 and of the flushes, is about a third. Only another MemStore would remove that, and promoted tables would depend on it. Smaller items are three copies of each request (3%), and HBase's formatting of running requests as text for each report to the master (2%). A request that carried its cells as HBase's cell block would avoid both.
-- **A step takes five times its limit** in the benchmark. The marks' RegionServer also takes cells, and one DataNode and 3,072 threads share a busy machine; the rest was not traced.
+- **A step takes four to five times its limit** in the benchmark. The marks' RegionServer also takes cells, and one DataNode and 3,072 threads share a busy machine; the rest was not traced.
 - **A slow host of the marks' region** delays every tenant by two of its syncs.
 - **A tenant's next step waits for a group commit,** 0.5 s at full size.
 - **A step divides its work by bytes.** The share that ran for ten minutes was not reproduced.
