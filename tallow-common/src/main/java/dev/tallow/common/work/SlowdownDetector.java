@@ -63,6 +63,7 @@ public final class SlowdownDetector {
   private static final Backoff RETURN_DELAY =
       new Backoff(Duration.ofSeconds(10), Duration.ofMinutes(10));
 
+  private final double persistentSlowSpeed;
   private final Queue<Boolean> recentLateness = EvictingQueue.create(RECENT_REPORT_COUNT);
   private final Queue<Boolean> extendedLateness = EvictingQueue.create(2 * RECENT_REPORT_COUNT);
   private Set<String> peerNames = Set.of();
@@ -74,6 +75,20 @@ public final class SlowdownDetector {
   private long lastSlowMillis;
   private long returnMillis;
   private long retryMillis = Long.MIN_VALUE;
+
+  /** Returns a detector for a server. */
+  public SlowdownDetector() {
+    this(PERSISTENT_SLOW_RELATIVE_SPEED);
+  }
+
+  private SlowdownDetector(double persistentSlowSpeed) {
+    this.persistentSlowSpeed = persistentSlowSpeed;
+  }
+
+  /** The move of a shard delays every tenant, so a lasting delay does not raise the threshold. */
+  public static SlowdownDetector createForAgent() {
+    return new SlowdownDetector(SLOW_RELATIVE_SPEED);
+  }
 
   /**
    * Returns this member's next report.
@@ -109,7 +124,7 @@ public final class SlowdownDetector {
     extendedLateness.add(lateOperation.isPresent());
     boolean isPersistent =
         Collections.frequency(extendedLateness, true) >= MIN_PERSISTENT_LATE_REPORT_COUNT;
-    double slowSpeed = isPersistent ? PERSISTENT_SLOW_RELATIVE_SPEED : SLOW_RELATIVE_SPEED;
+    double slowSpeed = isPersistent ? persistentSlowSpeed : SLOW_RELATIVE_SPEED;
     boolean wasPaused = own.durationsMillis().getOrDefault(SpeedMeter.PAUSE, 0L) >= MIN_LATE_MILLIS;
     boolean delaysWork =
         Collections.frequency(recentLateness, true) >= MIN_LATE_REPORT_COUNT || wasPaused;

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class SlowdownDetectorTest {
   private static final int HEARTBEAT_MILLIS = 500;
 
-  private final SlowdownDetector detector = new SlowdownDetector();
+  private SlowdownDetector detector = new SlowdownDetector();
   private final Map<String, MemberReport> peers = new HashMap<>();
   private long nowMillis;
 
@@ -51,6 +51,12 @@ class SlowdownDetectorTest {
   void memberAtTwoThirdsOfTheSpeedIsSlowOnlyOnceItStaysLate() {
     assertThat(runHeartbeats(createReport(0.6, 1_200, 2), 3_000)).isNull();
     assertThat(runHeartbeats(createReport(0.6, 1_200, 2), 1_000).cause()).contains("67%");
+  }
+
+  @Test
+  void agentAtTwoThirdsOfTheSpeedKeepsItsWork() {
+    detector = SlowdownDetector.createForAgent();
+    assertThat(runHeartbeats(createReport(0.6, 1_200, 2), 60_000)).isNull();
   }
 
   @Test

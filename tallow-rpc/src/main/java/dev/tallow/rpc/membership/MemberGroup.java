@@ -39,6 +39,10 @@ public record MemberGroup(String quorum, ZKClientConfig clientConfig, String nam
         .toString();
   }
 
+  boolean isOfAgents() {
+    return name.equals("agents");
+  }
+
   String getPath() {
     return "/tallow/" + name;
   }

@@ -34,7 +34,7 @@ final class MemberReports {
 
   private final Supplier<Map<String, MemberReport>> peers;
   private final Runnable listener;
-  private final SlowdownDetector detector = new SlowdownDetector();
+  private final SlowdownDetector detector;
   private final Queue<Long> roundTripsMillis = EvictingQueue.create(ROUND_TRIP_COUNT);
   private final Map<String, MemberReport> reportsByPath = new ConcurrentHashMap<>();
   private volatile @Nullable Supplier<SpeedMeter.Measurement> meter;
@@ -45,7 +45,9 @@ final class MemberReports {
    * @param peers returns the reports of the other members that own work, by name
    * @param listener runs after a report has changed
    */
-  MemberReports(Supplier<Map<String, MemberReport>> peers, Runnable listener) {
+  MemberReports(
+      SlowdownDetector detector, Supplier<Map<String, MemberReport>> peers, Runnable listener) {
+    this.detector = detector;
     this.listener = listener;
     this.peers = peers;
   }

@@ -5,6 +5,7 @@ import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.work.MemberReport;
 import dev.tallow.common.work.Notifications;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.common.work.SlowdownDetector;
 import dev.tallow.common.work.SpeedMeter;
 import dev.tallow.common.work.TaskRunner;
 import java.io.Closeable;
@@ -58,13 +59,18 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
   private final Object membersLock = new Object();
   private List<String> nodeNames = List.of();
   private Set<String> silentPaths = Set.of();
-  private final MemberReports reports = new MemberReports(this::getPeerReports, this::applyReports);
+  private final MemberReports reports;
   private volatile MemberView view;
   private volatile @Nullable ZooKeeperNotifications transport;
 
   /** Joins {@code group} under the configured node name. */
   public ZooKeeperOwnership(MemberGroup group, Settings settings) throws InterruptedException {
     this.group = group;
+    reports =
+        new MemberReports(
+            group.isOfAgents() ? SlowdownDetector.createForAgent() : new SlowdownDetector(),
+            this::getPeerReports,
+            this::applyReports);
     self = settings.get(SiteSettings.NODE_NAME);
     view = MemberView.of(self, Set.of(), Map.of(), Map.of());
     timeout = settings.get(SiteSettings.SESSION_TIMEOUT);

@@ -38,6 +38,11 @@ public final class BatchExchange {
   private static final Backoff SUSPENSION =
       new Backoff(Duration.ofSeconds(15), Duration.ofHours(1));
 
+  private static final long FAILURE_MEMORY_MILLIS = 10_000;
+
+  /** By the topic that reported the failure. */
+  private final Map<String, Long> failureTimes = new ConcurrentHashMap<>();
+
   private final BatchMemory memory = new BatchMemory();
   private final Map<String, CommitFeed> feedsByShard = new ConcurrentHashMap<>();
   private final DocumentFormat documents;
@@ -60,6 +65,17 @@ public final class BatchExchange {
   public void connectPeers(PeerTransport transport, InstantSource clock) {
     connection = new Connection(transport, clock);
     notifications.subscribe(formatTopic(transport.getAddress()), topic -> suspendHolding(clock));
+    notifications.subscribe(SPILL_TOPIC, topic -> failureTimes.put(topic, clock.millis()));
+  }
+
+  /** Whether any agent has just failed to read from {@code holder}. */
+  boolean wasUnreachable(HeldBatch.Holder holder) {
+    Connection current = connection;
+    if (current != null) {
+      long now = current.clock().millis();
+      failureTimes.values().removeIf(time -> Math.abs(now - time) > FAILURE_MEMORY_MILLIS);
+    }
+    return failureTimes.containsKey(formatTopic(holder.address()));
   }
 
   private static String formatTopic(String address) {

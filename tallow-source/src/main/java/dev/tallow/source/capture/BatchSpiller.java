@@ -27,8 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Stores the remaining slices of one shard's held batches, so that their WALs can be released. That
- * is due for a batch that is old, that another process holds, or that another agent cannot read.
- * Not thread-safe.
+ * is due for a batch that is old, or that this or another agent cannot read. Not thread-safe.
  */
 public final class BatchSpiller {
   private static final Logger LOG = LoggerFactory.getLogger(BatchSpiller.class);
@@ -49,6 +48,7 @@ public final class BatchSpiller {
   private final Shards shards;
   private final Shard shard;
   private final BatchReplay replay;
+  private final FormerHolders formerHolders;
   private final Executor writers;
   private final Supplier<Settings> settings;
 
@@ -62,6 +62,7 @@ public final class BatchSpiller {
     this.writers = writers;
     this.shards = shards;
     this.shard = shard;
+    this.formerHolders = new FormerHolders(shards.getExchange());
     this.replay = new BatchReplay(source, writers);
     this.settings = settings;
   }
@@ -81,7 +82,8 @@ public final class BatchSpiller {
             batch ->
                 exchange.isSuspended()
                     || state.sampleTime() - batch.getLatestTime() >= minAgeMillis
-                    || !exchange.getMemory().hasBatch(batch.name()))
+                    || !(exchange.getMemory().hasBatch(batch.name())
+                        || formerHolders.isServed(state, batch)))
         .toList();
   }
 

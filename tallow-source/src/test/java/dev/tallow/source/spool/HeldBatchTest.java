@@ -259,14 +259,30 @@ class HeldBatchTest {
   void aSuccessorStoresTheSlicesOfARunningHolderWithoutTheirWal() throws Exception {
     List<Long> checksums = List.of(holder.readChecksum("a"), holder.readChecksum("b"));
     Agent successor = new Agent();
-    wal.subList(1, wal.size()).clear();
+    successor.runPass();
+    assertThat(successor.isHeld("a")).as("held after the takeover").isTrue();
+    wal.replaceAll(entry -> wal.get(0));
 
-    successor.spiller.spillIfDue();
+    now += 29_000;
+    successor.runPass();
 
     assertThat(List.of(successor.getSlice("a"), successor.getSlice("b")))
         .allMatch(slice -> slice.lostRange() == null && !HeldBatch.isHeld(slice.extent()));
     assertThat(List.of(successor.readChecksum("a"), successor.readChecksum("b")))
         .isEqualTo(checksums);
+  }
+
+  @Test
+  void aSuccessorReplaysOnceTheFormerHolderStopsAnswering() throws Exception {
+    long checksum = holder.readChecksum("a");
+    Agent successor = new Agent();
+    successor.runPass();
+    reachableAgents.remove(holder.address);
+
+    successor.runPass();
+
+    assertThat(successor.isHeld("a")).isFalse();
+    assertThat(successor.readChecksum("a")).isEqualTo(checksum);
   }
 
   @Test
