@@ -36,6 +36,7 @@ An agent needs 0.2 to 0.4 of a core here, and a round trip costs nothing, so a t
 
 - The last four rows are single runs, of builds from before the rule of four late reports.
 - **A third pair of the first row is invalid.** At a load average of 280, both builds began 30 to 50 s behind from their restart. The new one moved the work after 8 s, but its worst tenant reached 93 s before it fell, for a cause that was not found. A deliberate backlog of 35 s beside the same fault was gone after 19 s.
+- Two later runs of the first row began 10 and 17 s behind, at load averages of 190 and 320. The work moved after 3 to 4 s, but the worst tenant stayed at 7 to 10 s for 24 s, and reached 26 s in the other.
 - Ages were normal 2 to 4 s after a move. With a stopped holder, 2 s of that is the timeout of reads from it, although its batches were stored sooner. A return, 15 s after the fault's end, gave at most 1.9 s.
 - With two servers that captured four switched tenants, one stopped for 2.9 s of every 3, those tenants were at most 5 s old, and restored exactly.
 - With three agents that were made slow in turn, through region changes, a full and an outage, 9 checks of restores and standbys found no wrong row in 436,723.
@@ -51,6 +52,17 @@ An agent needs 0.2 to 0.4 of a core here, and a round trip costs nothing, so a t
 | An agent that had recovered, and waited to return, kept a slower one from leaving. | The rank follows large changes of speed. |
 | After all agents were paused, each compared itself with reports from before the pause. | Such a slowdown ends with the others' next reports. |
 | `status` took several seconds, because the server asked the slow agent. | The health check says `slow`, and clients prefer the others. |
+
+## At full size
+
+The first version made matters worse there: **every move and every return stopped all tenants for 12 to 25 s.** The new owner stored the former owner's 10 to 30 batches at once, between two passes, and replayed their ranges of 20 RegionServers one at a time, at 50 to 150 ms each.
+One machine, with one RegionServer in a shard and no round trips, hid that. An agent at 69 to 74% of the others' speed also left and returned within 15 s.
+
+- A replay reads all streams concurrently, and is only the fallback for a fetch from the holder.
+- A takeover stores nothing while the former holder answers. It then costs a fence, and one request after each pass.
+- The threshold of 0.75 applies only to servers.
+
+The measurements above precede these three changes.
 
 ## Cost
 
