@@ -30,7 +30,7 @@ Only the last was built; the others were rejected by reading HBase's source.
 
 ## Cost
 
-A store with k inherited files opens k scanners for each one that a read uses, until its first compaction. Its reads then take [two to five times the CPU](promoted-extra-cells.md). Backdated puts and version deletes no longer wait for a compaction.
+A store with k inherited files opens k scanners for each one that a read uses, until its first compaction. Its reads then take [two to six times the CPU](promoted-extra-cells.md). Backdated puts and version deletes no longer wait for a compaction.
 
 ## Promoted copies have the same faults
 

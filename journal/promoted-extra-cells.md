@@ -13,7 +13,8 @@ A former standby has cells that a restore from the repository lacks.
 | The log gets a put that the primary hides. | No. | [Fixed](bug-raised-limit-logs-put-below-stale-tombstone.md). |
 | A time range, a conditional write with one, a version delete or a raised limit returns an overwritten version. | Yes, unless a compaction has read both versions. The new primary does the same with its own clients' writes. | Open. A version delete and a raise log what they uncover, so later backups and the standby agree with the primary. |
 
-The last row differs from the source's possible answers only if an application relies on a compaction that it has run there.
+The last row breaks none of P1 to P5: [the guarantees](../docs/guarantees.md#cuts) allow a copy either answer where a flush or compaction changes HBase's own.
+It differs from the source's possible answers only if an application relies on a compaction that it has run there.
 
 ## Attempt 1: the clones' reader
 
@@ -34,7 +35,7 @@ The differential test gave no verdict. After its split, a reversed scan threw a 
 
 It was not kept:
 
-- Every read of a new primary costs two to five times the CPU, until its store is compacted.
+- Every read of a new primary costs two to six times the CPU, until its store is compacted.
 - A compaction must take all inherited files, so the first minor ones after each switchover rewrite the whole tenant.
 - A raised limit invalidates the table while it has inherited files.
 - It still lacked a boundary for each term, and the families that clones exclude: TTLs, `KEEP_DELETED_CELLS`, `NEW_VERSION_BEHAVIOR` and MOB.
