@@ -23,11 +23,11 @@ public final class SlowdownDetector {
   /** The others then do the work faster, although each has up to half as much again. */
   private static final double SLOW_RELATIVE_SPEED = 0.6;
 
-  /** A member that loses a third of its CPU time can be late for minutes, by several times. */
-  private static final double PERSISTENT_SLOW_RELATIVE_SPEED = 0.75;
-
-  /** Of twice {@link #RECENT_REPORT_COUNT}. */
-  private static final int MIN_PERSISTENT_LATE_REPORT_COUNT = 8;
+  /**
+   * Moving tenants between running servers can delay them by 20 s, which is more than a server at a
+   * third of its speed does. See journal/speed-full-size.md.
+   */
+  private static final double SLOW_SERVER_RELATIVE_SPEED = 0.2;
 
   private static final double RECOVERED_RELATIVE_SPEED = 0.8;
 
@@ -63,9 +63,8 @@ public final class SlowdownDetector {
   private static final Backoff RETURN_DELAY =
       new Backoff(Duration.ofSeconds(10), Duration.ofMinutes(10));
 
-  private final double persistentSlowSpeed;
+  private final double slowSpeed;
   private final Queue<Boolean> recentLateness = EvictingQueue.create(RECENT_REPORT_COUNT);
-  private final Queue<Boolean> extendedLateness = EvictingQueue.create(2 * RECENT_REPORT_COUNT);
   private Set<String> peerNames = Set.of();
   private long peerChangeMillis;
   private MemberReport.@Nullable Slowdown slowdown;
@@ -76,18 +75,17 @@ public final class SlowdownDetector {
   private long returnMillis;
   private long retryMillis = Long.MIN_VALUE;
 
-  /** Returns a detector for a server. */
+  /** Returns a detector for an agent. */
   public SlowdownDetector() {
-    this(PERSISTENT_SLOW_RELATIVE_SPEED);
+    this(SLOW_RELATIVE_SPEED);
   }
 
-  private SlowdownDetector(double persistentSlowSpeed) {
-    this.persistentSlowSpeed = persistentSlowSpeed;
+  private SlowdownDetector(double slowSpeed) {
+    this.slowSpeed = slowSpeed;
   }
 
-  /** The move of a shard delays every tenant, so a lasting delay does not raise the threshold. */
-  public static SlowdownDetector createForAgent() {
-    return new SlowdownDetector(SLOW_RELATIVE_SPEED);
+  public static SlowdownDetector createForServer() {
+    return new SlowdownDetector(SLOW_SERVER_RELATIVE_SPEED);
   }
 
   /**
@@ -121,10 +119,6 @@ public final class SlowdownDetector {
     Optional<String> lateOperation =
         describeLateOperation(own, peers.values(), relativeSpeed, nowMillis);
     recentLateness.add(lateOperation.isPresent());
-    extendedLateness.add(lateOperation.isPresent());
-    boolean isPersistent =
-        Collections.frequency(extendedLateness, true) >= MIN_PERSISTENT_LATE_REPORT_COUNT;
-    double slowSpeed = isPersistent ? persistentSlowSpeed : SLOW_RELATIVE_SPEED;
     boolean wasPaused = own.durationsMillis().getOrDefault(SpeedMeter.PAUSE, 0L) >= MIN_LATE_MILLIS;
     boolean delaysWork =
         Collections.frequency(recentLateness, true) >= MIN_LATE_REPORT_COUNT || wasPaused;

@@ -48,14 +48,14 @@ class SlowdownDetectorTest {
   }
 
   @Test
-  void memberAtTwoThirdsOfTheSpeedIsSlowOnlyOnceItStaysLate() {
-    assertThat(runHeartbeats(createReport(0.6, 1_200, 2), 3_000)).isNull();
-    assertThat(runHeartbeats(createReport(0.6, 1_200, 2), 1_000).cause()).contains("67%");
+  void serverKeepsItsWorkDownToAFifthOfTheSpeed() {
+    detector = SlowdownDetector.createForServer();
+    assertThat(runHeartbeats(createReport(0.3, 1_500, 2), 60_000)).isNull();
+    assertThat(runHeartbeats(createReport(0.09, 1_500, 2), 2_000).cause()).contains("10%");
   }
 
   @Test
   void agentAtTwoThirdsOfTheSpeedKeepsItsWork() {
-    detector = SlowdownDetector.createForAgent();
     assertThat(runHeartbeats(createReport(0.6, 1_200, 2), 60_000)).isNull();
   }
 

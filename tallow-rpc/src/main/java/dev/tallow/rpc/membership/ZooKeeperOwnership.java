@@ -68,7 +68,7 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
     this.group = group;
     reports =
         new MemberReports(
-            group.isOfAgents() ? SlowdownDetector.createForAgent() : new SlowdownDetector(),
+            group.isOfAgents() ? new SlowdownDetector() : SlowdownDetector.createForServer(),
             this::getPeerReports,
             this::applyReports);
     self = settings.get(SiteSettings.NODE_NAME);
