@@ -124,6 +124,7 @@ the [manual](../README.md#documentation) describes the present.
 
 - [Restores use the repository by default](restore-clones-default.md)
 - [A clone's extra cells](clone-extra-cells.md)
+- [A promoted copy's overwritten versions](promoted-extra-cells.md)
 - [Attributes that only the source accepts](restore-site-attributes.md)
 - [Restore speed](restore-speed.md)
 - [What grew with the size of a table](restore-large-tables.md)
@@ -161,6 +162,12 @@ the [manual](../README.md#documentation) describes the present.
 
 ## Speed, cost and past runs
 
+- [Speed at full size with format 6](speed-full-size.md)
+- [Work leaves a slow agent](speed-slow-agent.md)
+- [From a WAL to a sealed frame](speed-passes.md)
+- [Frames beside fulls and backlogs](speed-link.md)
+- [The servers' group commit](speed-group-commit.md)
+- [The fixed price of a standby's step](speed-standby-steps.md)
 - [What the fixes with format 6 cost](cost-of-fixes-format-6.md)
 - [The large profiles and the fault campaign, up to release 0.2.0](scale-0.2.0.md)
 - [The reference conditions on separate machines](scale-reference-conditions.md)

@@ -8,9 +8,9 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [An unreadable table keeps the gaps of its tenant's other tables open](bug-unreadable-table-blocks-table-fulls.md)
 - [A cloned or restored MOB table loses its values (open)](bug-cloned-mob-table-loses-values.md)
 - [On a versioned SeaweedFS bucket, every commit log stops after about 1,000 names](bug-versioned-bucket-hangs-commits.md)
-- [A pause was lost if the spool was emptied right after it](bug-emptied-spool-ends-unseen-pause.md)
 - [A server's clock error during a promotion outlasts its correction](bug-server-clock-error-stops-promoted-backups.md)
 - [A RegionServer's lead of milliseconds makes net changes wait for their backfill](bug-small-clock-lead-defeats-net-changes.md)
+- [A standby was backed up as the primary while a recovery waited](bug-standby-is-backed-up-while-recovery-waits.md)
 
 ## Fixed
 
@@ -524,3 +524,22 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [After a WAL stall, RPC handlers spun for ever](bug-wal-stall-leaves-handlers-spinning.md)
 - [One silent DataNode of two stopped every recovery point for over 30 s](bug-silent-datanode-of-two-stops-recovery-points.md)
 - [The end of one bulk load failed another's inspection](bug-concurrent-load-closes-inspection.md)
+- [A standby's baseline omitted a tombstone that outlived the one above it](bug-baseline-omits-covered-tombstone.md)
+- [The wait for the old primary's clock omitted cells and promotions](bug-clock-lead-bound-incomplete.md)
+- [A table cloned from a later term lost live tombstones](bug-clone-from-later-term-loses-tombstones.md)
+- [After a start on a copy that preceded a promotion, copied cuts were refused](bug-copy-lacks-standby-steps.md)
+- [A pause was lost if the spool was emptied right after it](bug-emptied-spool-ends-unseen-pause.md)
+- [A standby waited for an operator after a loss of the repository alone](bug-expired-loss-keeps-standby.md)
+- [A fold dropped frames that an older copy of the repository had](bug-fold-drops-tail-of-older-copy.md)
+- [A former primary hid puts once it was the standby again](bug-former-primary-hides-puts-as-standby.md)
+- [A group commit that hung stalled all tenants of its server](bug-hung-group-commit.md)
+- [A deposed applier's late write revived purged tombstones](bug-late-purge-record-revives-tombstones.md)
+- [After a rollback of the repository, a fenced site became a standby again](bug-lost-fence-becomes-standby.md)
+- [HA client properties in hbase-site.xml failed a promoted copy's bulk loads](bug-nameservice-in-hbase-site-fails-bulk-loads.md)
+- [After an offline promotion, a purged tombstone hid new puts](bug-offline-promotion-hides-puts.md)
+- [A raised limit gave backups a put that the new primary hid](bug-raised-limit-logs-put-below-stale-tombstone.md)
+- [A region replica without a location blocked a switchover](bug-replica-without-location-blocks-switchover.md)
+- [A returning source undid a promotion](bug-returning-source-undoes-promotion.md)
+- [A new primary that was rolled back during its activation lost writes without an event](bug-rollback-during-activation-is-silent.md)
+- [One slow HDFS call pings every DataNode](bug-slow-call-pings-every-datanode.md)
+- [The slowest server lost every race to commit a full's chunks](bug-slowest-server-loses-chunk-commits.md)
