@@ -64,6 +64,8 @@ class ReloadGuardTest extends StandbyProtectionTestBase {
   }
 
   private void assertCopyIsPromoted() throws Exception {
+    // The copy must also survive the passes in which the promotion waits for the clock.
+    runApplier();
     passTimestampsOfPendingStep();
     runApplier();
     assertThat(getStandby().phase()).isEqualTo(Phase.PROMOTED);

@@ -42,6 +42,8 @@ class StandbyProtectionTest extends StandbyProtectionTestBase {
     long newerSyncPoint = fixture.appendRow();
     setStandby(Phase.NEEDS_BASELINE, newerSyncPoint, fixture.appendRow());
     StandbyControl.requestPromotion(fixture.catalog);
+    // The copy must also survive a pass in which the promotion waits for the clock.
+    runApplierOnce();
     passTimestampsOfPendingStep();
 
     runApplierOnce();

@@ -40,9 +40,8 @@ class SwitchoverRollbackTest extends SiteLogTestBase {
     reportIdle(Site.REMOTE);
 
     checkState(isRolledBack, "the remote site was never writable");
-    if (remote.getRole() == SiteRole.PRIMARY) {
-      assertThat(fixture.catalog.refresh().log()).anyMatch(segment -> segment.gap() != null);
-    }
+    assertThat(remote.getRole()).isEqualTo(SiteRole.PRIMARY);
+    assertThat(fixture.catalog.refresh().log()).anyMatch(segment -> segment.gap() != null);
   }
 
   @Test
