@@ -30,3 +30,24 @@ Nothing under `tallow-tests/src/test/released`, `tools/` or `.ci/` changed, nor 
 | `ThrottledCopyIT` | Two more snapshots, and compacted files are archived every second. | As strict. |
 | `PrimarySiteModel` | The new check of a standby always succeeds. | As strict, but the simulation injects no fault into that call. |
 | `InMemoryFlushSuspensionTest`, `SiteLogTestBase`, `StandbyProtectionTestBase` and the others | Moved set-up, new stubs and arguments. | No assertion changed. |
+
+## From 43b28150 to 65999390
+
+An independent reviewer (a model), who wrote none of these changes, read the diff of the modified tests, simulations and tools, and most new tests. It ran no cluster test.
+No test was deleted, and no seed, seed count or recovery time of an existing simulation changed.
+
+| check | change | judgement |
+| --- | --- | --- |
+| `GroupLogFaultTest.packWriteThatHangs…` | No longer expected to fail. | **It no longer shows the cause.** Its fixture writes packs in the calling thread, before the commit lock. A server awaits a pack of up to 8 MiB under that lock, so [only a hedge ends the stall](bug-hung-group-commit.md). `OverlappingCommitTest` now has that case as an expected failure, which passes if the wait precedes the lock. |
+| `SiteRecordRecoveryTest.standbyAtTheSourceExtendsNoChainWhile…` | No longer expected to fail. | **It covers only a catalog that has a record.** Without one, [the bug remains](bug-standby-is-backed-up-while-recovery-waits.md). The expected failure `lostTermIsFound…` passes only the remote site's empty state, so no fix can make it pass unchanged. |
+| `ReloadGuardTest`, `StandbyProtectionTest` | The clock advances 31 s before a promotion. | Weaker, and restored: the applier also runs during the wait, and must keep the copy. |
+| `SwitchoverRollbackTest.newPrimaryThatLoses…` | The rollback restarts the master. | A valid model, as in the simulation. It fails without the comparison of start times. Its assertion is no longer conditional. |
+| The shipper's longest backoff | 8 s instead of 16, [after seed 36 failed](speed-passes.md). | It shortens a real delay, but was chosen for that seed. At 0ddb8fb2 the seed also passes with 16 s, so it no longer guards the value. Seed 384, which CI does not run, still fails with a `corruption` gap. |
+| `CloneRestoreIT`, in 2e1dbab4 | It excludes the namespace `limited`. | As strict. That is only a restore's target, which a promotion would adopt as documented. |
+| `HeldBatchTest` | Two tests of lost WALs make the holder unreachable. | As strict: a replay now needs that. A reachable holder has its own tests. |
+| `ShardSpaceTest` | The wait follows two lost fences. | Follows a deliberate change, with the same 10 s. `ShardHandoverTest` has the single one. |
+| `GroupLogTest` | A pack's copy is a `createUnique`. | As strict, with as many calls. |
+| `SlowdownDetectorTest` | Its thresholds follow the product's. | An agent at two thirds of the speed, and a server at a third, now keep their work. |
+| The link's tests, `CopiedSyncPointTest`, `SpoolSwapScenarioTest`, `SwitchoverCase` and the others | More cases; expected failures must pass. | As strict or stricter. |
+| The simulations | More faults and invariants. | Stricter, but new draws give old seeds other histories. They never wait in `CommitQueue`, and write packs in the calling thread. The fault-free cases of `SlowAgentSimulationTest` raise `log.cap`. |
+| `CaptureBenchmark`, `bench link` | Six agents, a warm-up, no backlog and a cap of 10 TB; a network namespace for each agent. | Their checks remain. Earlier figures are not comparable. |

@@ -1,14 +1,21 @@
 package dev.tallow.common.group;
 
+import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.awaitility.Awaitility.await;
 
 import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.model.TenantId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits of one writer that begin before the previous one has ended. */
 class OverlappingCommitTest extends GroupLogFixture {
@@ -26,6 +33,44 @@ class OverlappingCommitTest extends GroupLogFixture {
 
   private static FrameReceipt createReceipt(long end) {
     return new FrameReceipt(FrameReceipt.Status.DURABLE, end);
+  }
+
+  /** Runs {@code task} in a new thread, and returns once it has ended or waits. */
+  private static Future<?> runUntilWaiting(Callable<?> task) {
+    FutureTask<?> future = new FutureTask<>(task);
+    Thread thread = new Thread(future);
+    thread.start();
+    await().forever().until(() -> future.isDone() || thread.getState() == Thread.State.WAITING);
+    return future;
+  }
+
+  /** A server writes packs on an executor, whereas the fixture's writers use the calling thread. */
+  @Test
+  @ExpectedToFail(
+      value = "a commit waits for a small pack's write while it holds the commit lock",
+      withExceptions = AssertionError.class)
+  void packWriteThatHangsOnItsExecutorDoesNotDelayAnotherTenantsFrame() throws Exception {
+    List<Runnable> packWrites = new ArrayList<>();
+    GroupWriter writer = new GroupWriter(first.logs, "third", packWrites::add);
+    new TailAttacher(first.logs, first.catalog, writer, Runnable::run)
+        .attachTenants(List.of(ACME, BETA));
+    writer.submitFrame(ACME, createFrame(ACME, 10));
+    GroupBatch hungBatch = writer.startCommit().orElseThrow();
+    List<Runnable> hungWrites = List.copyOf(packWrites);
+    packWrites.clear();
+    CompletableFuture<FrameReceipt> receipt = writer.submitFrame(BETA, createFrame(BETA, 10));
+    GroupBatch otherBatch = writer.startCommit().orElseThrow();
+    packWrites.forEach(Runnable::run);
+
+    Future<?> hungCommit = runUntilWaiting(() -> writer.finishCommit(hungBatch, frames -> {}));
+    Future<?> otherCommit = runUntilWaiting(() -> writer.finishCommit(otherBatch, frames -> {}));
+    boolean isConfirmedDuringTheWrite = receipt.isDone();
+    hungWrites.forEach(Runnable::run);
+    hungCommit.get();
+    otherCommit.get();
+
+    checkState(receipt.join().equals(createReceipt(20)), "receipt=%s", receipt.join());
+    assertThat(isConfirmedDuringTheWrite).isTrue();
   }
 
   @Test
