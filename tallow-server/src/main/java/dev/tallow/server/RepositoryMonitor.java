@@ -1,11 +1,11 @@
 package dev.tallow.server;
 
 import dev.tallow.common.store.WriteProbe;
+import dev.tallow.common.work.Ownership;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.rpc.membership.ZooKeeperOwnership;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +55,12 @@ final class RepositoryMonitor {
       LOG.warn("{}, and leaves its tenants to the other servers until it can", CAUSE);
     }
     boolean isReadable = count < MAX_MISSED_CHECKS;
-    boolean isAlone = membership.getMembers().equals(List.of(membership.getSelf()));
-    refusalListener.accept(isReadable || isAlone ? null : CAUSE);
+    refusalListener.accept(selectRefusal(isReadable, membership));
     membership.setJoined(isReadable);
+  }
+
+  /** Returns why this server refuses agents, or null if it accepts them. */
+  static @Nullable String selectRefusal(boolean isReadable, Ownership membership) {
+    return !isReadable && membership.hasOtherMember() ? CAUSE : null;
   }
 }

@@ -29,7 +29,7 @@ public final class WriteProbe {
 
   /** Replaces this member's object, unless it is the only member. It may block. */
   public void writeObject() throws IOException {
-    if (membership.getMembers().size() > 1 || !writeCounts.isEmpty()) {
+    if (membership.hasOtherMember() || !writeCounts.isEmpty()) {
       store.replace(BalancedOwnership.DIRECTORY + "/" + getOwnName(), new byte[1]);
       writeCounts.clear();
     }

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Spreads work over a site's live processes by rendezvous hashing, which a {@link Placement} may
@@ -23,6 +24,12 @@ public interface Ownership {
    */
   default List<String> getSlowMembers() {
     return List.of();
+  }
+
+  /** Whether another process exists, even a slow one. */
+  default boolean hasOtherMember() {
+    return Stream.concat(getMembers().stream(), getSlowMembers().stream())
+        .anyMatch(member -> !member.equals(getSelf()));
   }
 
   default boolean owns(String key) {

@@ -106,7 +106,11 @@ public final class SlowdownDetector {
       peerChangeMillis = nowMillis;
     }
     if (peers.isEmpty()) {
-      // The slowdown stands, because selectSlowMembers leaves a sole member its work.
+      // No comparison can end the slowdown. It outlasts only a short silence of the peers.
+      if (slowdown != null && nowMillis - peerChangeMillis >= SETTLING_MILLIS) {
+        returnMillis = nowMillis;
+        slowdown = null;
+      }
       return new MemberReport(own, roundTripMillis, slowdown);
     }
     double cpuRatio =

@@ -1,5 +1,6 @@
 package dev.tallow.common.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -36,6 +37,17 @@ class WriteProbeTest {
     assertThatCode(healthy::checkAccess).doesNotThrowAnyException();
     failing.writeObject();
     assertThatCode(failing::checkAccess).doesNotThrowAnyException();
+  }
+
+  @Test
+  void slowMemberAndItsOnlyPeerBothWrite() throws IOException {
+    record WithSlowMember(String getSelf, List<String> getMembers, List<String> getSlowMembers)
+        implements Ownership {}
+    for (String name : List.of("a", "b")) {
+      Ownership membership = new WithSlowMember(name, List.of("a"), List.of("b"));
+      new WriteProbe(new FileObjectStore(directory), membership).writeObject();
+      assertThat(directory.resolve("placement/probe-" + name)).exists();
+    }
   }
 
   /** Consecutive writes could otherwise have equal modification times. */

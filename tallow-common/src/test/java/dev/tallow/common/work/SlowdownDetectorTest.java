@@ -148,6 +148,14 @@ class SlowdownDetectorTest {
   }
 
   @Test
+  void slowdownEndsAfterTenSecondsWithoutPeers() {
+    runHeartbeats(createReport(0.3, 1_500, 2), 2_000);
+    peers.clear();
+    assertThat(runHeartbeats(createReport(0.9, 0, 2), 9_000)).isNotNull();
+    assertThat(runHeartbeats(createReport(0.9, 0, 2), 2_000)).isNull();
+  }
+
+  @Test
   void idleMemberReturnsOnlyOnceItIsFastAgain() {
     runHeartbeats(createReport(0.3, 1_500, 2), 2_000);
     assertThat(runHeartbeats(createReport(0.65, 0, 2), 600_000)).isNotNull();
