@@ -31,7 +31,7 @@ Nothing under `tallow-tests/src/test/released`, `tools/` or `.ci/` changed, nor 
 | `PrimarySiteModel` | The new check of a standby always succeeds. | As strict, but the simulation injects no fault into that call. |
 | `InMemoryFlushSuspensionTest`, `SiteLogTestBase`, `StandbyProtectionTestBase` and the others | Moved set-up, new stubs and arguments. | No assertion changed. |
 
-## From 43b28150 to 65999390
+## From 43b28150 to 0feb218a
 
 An independent reviewer (a model), who wrote none of these changes, read the diff of the modified tests, simulations and tools, and most new tests. It ran no cluster test.
 No test was deleted, and no seed, seed count or recovery time of an existing simulation changed.
