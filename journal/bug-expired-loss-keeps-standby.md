@@ -6,4 +6,4 @@
 - **Fix.** While a standby needs a baseline, the log from its watermark to the last `repository_loss` gap is retained.
 - **Cost.** That log stays until the load starts. It is mostly the gap, which has no objects.
 - **Test.** `ReloadGuardTest.repositoryLossThatPrecedesTheFirstLoadAttemptNeedsNoOperator`.
-- **Still open.** About 0.6% of the seeds beyond 250 fail, of several kinds. In one, both stores were replaced and the standby awaits a release for an earlier id's copy, which the simulated operator does not give. Seed 363 ends with a tail that lacks its last frames, and seed 384 with a `corruption` gap after a rollback of the repository alone. Neither was traced.
+- **Other seeds.** See [the failures that remained](simulation-store-swap-checks.md).

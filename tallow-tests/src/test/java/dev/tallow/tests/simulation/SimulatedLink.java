@@ -127,7 +127,9 @@ final class SimulatedLink implements LogTransport {
     return sendLog(
         frames.keySet().iterator().next(),
         frames.values().stream().mapToLong(frame -> frame.getContent().length).sum(),
-        target -> simulation.shipmentHandler.handleFrames(agent, target, frames));
+        target ->
+            simulation.unconfirmedFrames.trackRequest(
+                frames, simulation.shipmentHandler.handleFrames(agent, target, frames)));
   }
 
   @Override

@@ -1,10 +1,12 @@
 package dev.tallow.tests.simulation;
 
+import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.KeyRange;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.CopyConflict;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.retention.BackupExpiry;
@@ -97,15 +99,40 @@ final class SimulatedOperator {
   }
 
   /**
-   * With both stores replaced, nothing shows that the source still has what only the standby may
-   * hold. After any other fault, a standby that waits for an operator violates P5.
+   * With the repository replaced and the source's record of that time lost too, nothing shows that
+   * the source still has what only the standby may hold. After any other fault, a standby that
+   * waits for an operator violates P5.
    */
-  private boolean awaitsRelease(CatalogState state) {
+  private boolean awaitsRelease(TenantId tenant, CatalogState state) {
     String error = state.standby().error();
-    return simulation.spoolSwap.isDone()
-        && simulation.repositorySwap.isDone()
-        && error != null
-        && error.contains("the primary may have lost");
+    if (error == null || !simulation.repositorySwap.isDone()) {
+      return false;
+    }
+    if (error.contains("the primary may have lost")) {
+      return simulation.spoolSwap.isDone() || hasCaptureLossAtCopyTime(state);
+    }
+    return error.contains("which the repository lacks")
+        && (simulation.spoolSwap.isDone() || isCopyOfDroppedNamespace(tenant.name()));
+  }
+
+  private boolean hasCaptureLossAtCopyTime(CatalogState state) {
+    CopyConflict conflict = state.standby().replica().conflict();
+    return scheduler.scenario.losesWals()
+        && conflict != null
+        && state.listLogEntries(conflict.copyTime() - 1, conflict.copyTime()).stream()
+            .anyMatch(
+                entry -> entry.gap() != null && entry.gap().cause() == Gap.Cause.CAPTURE_LOSS);
+  }
+
+  private boolean isCopyOfDroppedNamespace(String name) {
+    SimulatedStandby.Copy copy = simulation.standbyCopies.get(name);
+    return copy != null
+        && copy.settings != null
+        && simulation
+            .cluster
+            .findNamespace(name)
+            .filter(history -> history.serial == NamespaceHistory.parseSerial(copy.settings))
+            .isEmpty();
   }
 
   private void releaseHoldsAfterFaults() throws IOException {
@@ -113,7 +140,7 @@ final class SimulatedOperator {
       if (!scheduler.injectsFaults()
           && simulation
               .findCatalog(tenant)
-              .filter(state -> state.controls().hold() != null || awaitsRelease(state))
+              .filter(state -> state.controls().hold() != null || awaitsRelease(tenant, state))
               .isPresent()) {
         postCommand(tenant, this::toggleHold);
       }
