@@ -51,3 +51,13 @@ No test was deleted, and no seed, seed count or recovery time of an existing sim
 | The link's tests, `CopiedSyncPointTest`, `SpoolSwapScenarioTest`, `SwitchoverCase` and the others | More cases; expected failures must pass. | As strict or stricter. |
 | The simulations | More faults and invariants. | Stricter, but new draws give old seeds other histories. They never wait in `CommitQueue`, and write packs in the calling thread. The fault-free cases of `SlowAgentSimulationTest` raise `log.cap`. |
 | `CaptureBenchmark`, `bench link` | Six agents, a warm-up, no backlog and a cap of 10 TB; a network namespace for each agent. | Their checks remain. Earlier figures are not comparable. |
+
+## The simulation with replaced stores
+
+An independent reviewer (a model), who did not write a300fc71, compared its [three changes](simulation-store-swap-checks.md) with the docs.
+
+| check | change | judgement |
+| --- | --- | --- |
+| `BoundedRetention`, seed 384 | It accepted a `corruption` gap for a frame that was unconfirmed at the swap. | **It accepted a bug, and is restored.** The next server confirms that frame after the swap, without its pack, and the source releases it. [A confirmed frame must be restorable](../docs/internals/group-log.md). The bug is open, with an expected failure in `GroupLogFaultTest`. |
+| `SimulatedOperator`, seed 942 | It releases after a repository swap if a capture loss covers the copy's time. | Kept. The old check rejected [the documented wait](../docs/runbooks.md#the-standby-keeps-its-copy): the standby may have the only copy of those writes. The scenario must lose WALs, but the gap itself is read from the product's catalog. The source can be intact, so the wait is a known issue. |
+| `SimulatedOperator`, an earlier id | It releases the copy of an id that the repository lacks. | Kept. The same runbook requires that release. It needs a repository swap, and a real drop or a spool swap. After both swaps it trusts the product's message. |

@@ -230,6 +230,41 @@ class GroupLogFaultTest extends GroupLogFixture {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "a takeover does not check the last pack of the closed tail",
+      withExceptions = AssertionError.class)
+  void frameThatIsConfirmedAfterARollbackAndATakeoverIsReadable() throws IOException {
+    Task crash =
+        () -> {
+          throw new IOException("the writer dies before it stores the pack again");
+        };
+    first.pauseBefore(
+        "createUnique",
+        PackStore.DIRECTORY,
+        () -> {
+          Path copy = copyStore();
+          time.addAndGet(60_000);
+          first.pauseBefore(
+              "list",
+              "groups/",
+              () -> {
+                store = new FileObjectStore(copy);
+                first.trigger = (method, name) -> name.startsWith(PackStore.DIRECTORY);
+                first.action = crash;
+              });
+        });
+    assertThatThrownBy(() -> first.commitFrame(ACME, createFrame(ACME, 10)))
+        .hasMessageContaining("the writer dies");
+    second.attachTenants(ACME);
+
+    FrameReceipt receipt = second.commitFrame(ACME, createFrame(ACME, 10));
+
+    if (receipt.status() == FrameReceipt.Status.DURABLE) {
+      assertThat(foldAndDescribe(ACME)).containsExactly("15");
+    }
+  }
+
+  @Test
   void blockedCatalogDoesNotDelayAnotherTenantsMove() throws IOException {
     second.pauseBefore(
         "list",

@@ -57,10 +57,8 @@ final class BoundedRetention extends Invariant {
               case REPOSITORY_LOSS -> simulation.repositorySwap.isDone();
               // An older spool may list a part that was released since.
               case CORRUPTION ->
-                  gap.message().contains("frames in a group log")
-                      ? simulation.unconfirmedFrames.explainsGap(tenant, segment)
-                      : simulation.spoolSwap.isDone()
-                          && gap.message().contains("in the spool is missing");
+                  simulation.spoolSwap.isDone()
+                      && gap.message().contains("in the spool is missing");
               case OPERATOR, TENANT_REMOVED -> simulation.onceExcluded.contains(tenant.name());
               default -> false;
             };

@@ -127,9 +127,7 @@ final class SimulatedLink implements LogTransport {
     return sendLog(
         frames.keySet().iterator().next(),
         frames.values().stream().mapToLong(frame -> frame.getContent().length).sum(),
-        target ->
-            simulation.unconfirmedFrames.trackRequest(
-                frames, simulation.shipmentHandler.handleFrames(agent, target, frames)));
+        target -> simulation.shipmentHandler.handleFrames(agent, target, frames));
   }
 
   @Override

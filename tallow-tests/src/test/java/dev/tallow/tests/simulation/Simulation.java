@@ -54,7 +54,6 @@ final class Simulation {
   Repository repository;
   final StoreSwap spoolSwap;
   final StoreSwap repositorySwap;
-  final UnconfirmedFrames unconfirmedFrames;
   final ExactRestoreJobs restoreJobs;
   ShipmentHandler shipmentHandler = ShipmentHandler.DIRECT;
 
@@ -77,7 +76,6 @@ final class Simulation {
     this.repository = openRepository(repositoryStorage);
     this.spoolSwap = new StoreSwap(scheduler, "spool", spoolDisk);
     this.repositorySwap = new StoreSwap(scheduler, "repository", repositoryDisk);
-    this.unconfirmedFrames = new UnconfirmedFrames(repositorySwap);
     this.restoreJobs = new ExactRestoreJobs(this);
     spoolDisk.setClock(scheduler::getTime);
     repositoryDisk.setClock(scheduler::getTime);
