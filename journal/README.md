@@ -244,4 +244,5 @@ the [manual](../README.md#documentation) describes the present.
 - [Tests before release 0.5.0](audit-release-0.5.0.md)
 - [Audit of release 0.5.0](audit-release.md)
 - [Review of the checks that changed for release 0.5.0](review-checks-release.md)
+- [Rare failures of the simulation with replaced stores](simulation-store-swap-checks.md)
 - [Review of the checks that changed with format 6](review-checks-format-6.md)

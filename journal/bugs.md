@@ -11,6 +11,8 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A server's clock error during a promotion outlasts its correction](bug-server-clock-error-stops-promoted-backups.md)
 - [A RegionServer's lead of milliseconds makes net changes wait for their backfill](bug-small-clock-lead-defeats-net-changes.md)
 - [A standby was backed up as the primary while a recovery waited](bug-standby-is-backed-up-while-recovery-waits.md)
+- [After a rollback and a takeover, a server confirms a frame whose pack is missing](simulation-store-swap-checks.md)
+- [Idle log doubles a switchover's wait for the clock, and gives a promotion a false warning](bug-clock-lead-doubles-switchover-downtime.md)
 
 ## Fixed
 
@@ -543,3 +545,4 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A new primary that was rolled back during its activation lost writes without an event](bug-rollback-during-activation-is-silent.md)
 - [One slow HDFS call pings every DataNode](bug-slow-call-pings-every-datanode.md)
 - [The slowest server lost every race to commit a full's chunks](bug-slowest-server-loses-chunk-commits.md)
+- [A slow peer kept the agents on a server without the repository](bug-slow-peer-keeps-agents-on-server-without-repository.md)

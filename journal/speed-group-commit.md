@@ -89,3 +89,5 @@ A takeover made each standby fold its tenant, with two requests for each pack of
 - A commit of a pack of up to 8 MiB holds the log while that pack is written, so a hung write delays the next commit until its hedge, by 1 to 2.5 s.
 - A tenant still has one frame in each commit.
 - A standby whose step needs the repository's image, or is over 30 s behind, still folds with a request for each pack.
+
+[At full size](speed-full-size.md#what-only-the-full-size-showed), moving a server's work did more harm than a third of the speed, so the second threshold is gone and a server leaves only below 0.2.
