@@ -15,7 +15,7 @@ The smallest cluster has the 120 source RegionServers of the first question, six
 [Scale](../docs/scale.md#method) has the method. Both builds had their own HBase, HDFS and data on the same machines, and only one had daemons and traffic at a time.
 A run has 60 s beside repeated fulls, 40 s with one agent stopped for 200 ms of every 300, 25 s without a fault, and 40 s with one server stopped likewise. It begins 45 s after the daemons' start, or follows another run.
 
-**The hosts took 9 to 17% of the daemons' CPU time on average, and up to 64% from one for a minute.** One server's processor was also much slower than the others'. That noise is as large as the gains.
+**The hosts took 9 to 17% of the daemons' CPU time on average, and up to 64% from one for a minute.** One server also took over half a minute to start, at 85% of its cores, so its processor was probably slower. That noise is as large as the gains.
 
 Ages are in seconds: the median tenant's typical one, then the worst tenant's typical and greatest. With 25 to 100 samples, the greatest is also the 99th percentile. Rows are in the order of the runs.
 
@@ -66,7 +66,7 @@ With six machines, the fifth stands for 90%. Each machine's figure is its median
 | source RegionServers and DataNodes | 10% | 11% | 0.8% | 13% | 66% |
 | remote RegionServers and DataNodes | 13% | 14% | 6% | 15% | 57% |
 
-Sending is all CPU time outside that build's Java processes: the tunnels, and for 0.5.0's runs also the other build's idle HBase.
+Sending is all CPU time outside the Java processes, mostly the tunnels'.
 
 **The last were last because of their hosts.** The three agents with the longest passes had lost 25 to 29% of their CPU time, and the server with the longest commits 36%. The worst tenant was one of the seven busiest in 30 to 68% of the samples.
 
