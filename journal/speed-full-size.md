@@ -101,3 +101,19 @@ A second cluster had the same daemons, 20 source and 28 remote RegionServers of 
 - With 600 tenants, the writers reached only 90 to 130 MB/s, whatever their target. One shard's samples took 1.4 s, and one server's host lost 60%. The median tenant was 6 to 13 s old and the worst 20 to 43 s, without growing. Release 0.5.0 was not run there.
 - All 600 standbys at their own sync points, and 32 restores, had no wrong row in 27 million.
 - A seal that reads a held slice just after its spill gets zeros, logs a failed checksum and runs again. That causes no gap, but the message says "corrupt".
+
+## One quiet machine
+
+The reference benchmark with `--steady 20s` and its files in memory, alternately. All six runs were valid, and each checked 13 million rows without a wrong one. The first run of 0.5.0 waited 550 s for its host's CPUs, the others 4 to 6 s.
+
+| | target | 0.5.0 | 65999390 |
+| --- | --- | --- | --- |
+| worst age, s: median | | 1.60, 1.17, 1.21 | 1.15, 1.24, 1.19 |
+| worst age, s: p99 | 2 | 4.08, 1.86, 3.46 | 2.27, 2.23, 2.32 |
+| worst lag, s: p99 | | 10.9, 10.7, 4.3 | 2.6, 2.6, 3.0 |
+| core-s/GB: daemons | | 65, 52, 55 | 64, 66, 62 |
+| core-s/GB: standby | 50 | 71, 75, 64 | 82, 78, 64 |
+| added NameNode calls/s | | 577, 426, 582 | 506, 520, 512 |
+
+Both targets are missed. The standby's lag gained, and **the daemons take about a sixth more CPU time** than in the two undisturbed runs of 0.5.0. [The standby's profile](speed-standby-steps.md) shows what its cost consists of.
+The p99 of 13 to 20 s that 8d3cbf61 had there did not return. Its cause is unknown: that build had the serial replay, and its files were on disk.
