@@ -156,15 +156,15 @@ public final class KeyedJob<K> {
     try {
       task.run(key);
       succeeded = true;
-      stalls.clear(getStallName(key), findTenant(key));
+      clearStall(key);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     } catch (IOException e) {
       LOG.warn("{} failed and will run again: {}", describePass(key), e.toString());
-      stalls.recordFailure(getStallName(key), findTenant(key), e);
+      recordFailure(key, e);
       LOG.debug("stack trace of {}", describePass(key), e);
     } catch (RuntimeException | LinkageError | VirtualMachineError e) {
-      stalls.recordFailure(getStallName(key), findTenant(key), e);
+      recordFailure(key, e);
       // The JVM exits only when the heap is full, not when threads or direct buffers run out.
       LOG.error("{} failed and will run again", describePass(key), e);
     } finally {
@@ -172,6 +172,22 @@ public final class KeyedJob<K> {
         schedule.failureCount = succeeded ? 0 : schedule.failureCount + 1;
         endPass(key, schedule);
       }
+    }
+  }
+
+  private void clearStall(K key) {
+    if (key instanceof TenantId tenant) {
+      stalls.clearForId(getStallName(key), tenant);
+    } else {
+      stalls.clear(getStallName(key), findTenant(key));
+    }
+  }
+
+  private void recordFailure(K key, Throwable failure) {
+    if (key instanceof TenantId tenant) {
+      stalls.recordFailureForId(getStallName(key), tenant, failure);
+    } else {
+      stalls.recordFailure(getStallName(key), findTenant(key), failure);
     }
   }
 

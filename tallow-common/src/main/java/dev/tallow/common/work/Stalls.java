@@ -1,5 +1,6 @@
 package dev.tallow.common.work;
 
+import dev.tallow.common.model.TenantId;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Comparator;
@@ -23,6 +24,7 @@ public final class Stalls {
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
   private final List<Supplier<List<Stall>>> sources = new CopyOnWriteArrayList<>();
 
+  /** {@code tenant} is a namespace, or one of its ids. */
   private record Key(String job, @Nullable String tenant) {}
 
   /** {@code stall} is listed once it has been reported {@code deadline} after its start. */
@@ -44,16 +46,33 @@ public final class Stalls {
    * Lists {@code stall} for two minutes, or until {@link #clear}. Repeats keep the earliest start.
    */
   public void report(Stall stall) {
-    putEntry(stall, Duration.ZERO);
+    putEntry(stall.tenant(), stall, Duration.ZERO);
+  }
+
+  /** As {@link #report}, for a job that runs for each id of a namespace. */
+  public void reportForId(TenantId tenant, Stall stall) {
+    putEntry(tenant.toString(), stall, Duration.ZERO);
   }
 
   /** Records a failed pass. A minute of them without {@link #clear} is a stall. */
   public void recordFailure(String job, @Nullable String tenant, Throwable failure) {
+    putEntry(tenant, createStall(job, tenant, failure), FAILURE_DEADLINE);
+  }
+
+  /** As {@link #recordFailure}, for a job that runs for each id of a namespace. */
+  public void recordFailureForId(String job, TenantId tenant, Throwable failure) {
+    putEntry(tenant.toString(), createStall(job, tenant.name(), failure), FAILURE_DEADLINE);
+  }
+
+  private Stall createStall(String job, @Nullable String tenant, Throwable failure) {
     String cause = Failures.describeFailure(failure);
-    putEntry(
-        new Stall(
-            job, tenant, clock.millis(), cause, "remove the cause; the job retries by itself"),
-        FAILURE_DEADLINE);
+    return new Stall(
+        job, tenant, clock.millis(), cause, "remove the cause; the job retries by itself");
+  }
+
+  /** Leaves the stalls of the namespace's other ids. */
+  public void clearForId(String job, TenantId tenant) {
+    clear(job, tenant.toString());
   }
 
   /** Records that the job has made progress or has ended. */
@@ -77,10 +96,10 @@ public final class Stalls {
         .toList();
   }
 
-  private void putEntry(Stall stall, Duration deadline) {
+  private void putEntry(@Nullable String tenant, Stall stall, Duration deadline) {
     long now = clock.millis();
     entries.compute(
-        new Key(stall.job(), stall.tenant()),
+        new Key(stall.job(), tenant),
         (key, previous) -> {
           if (previous == null || previous.isExpired(now)) {
             return new Entry(stall, now, deadline);

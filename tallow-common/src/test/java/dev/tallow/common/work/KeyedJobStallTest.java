@@ -12,7 +12,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stall of a job whose passes fail for one tenant id, and succeed for another. */
 class KeyedJobStallTest {
@@ -26,9 +25,6 @@ class KeyedJobStallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the ids of one namespace share a stall",
-      withExceptions = AssertionError.class)
   void stallOutlastsTheSuccessOfAnEarlierIdOfItsNamespace() {
     assertThat(listStallsAfterPasses(new TenantId("acme", 1)))
         .extracting(Stall::tenant)

@@ -203,6 +203,7 @@ public interface AlertSource {
                               Event.Type.STANDBY_DATA_LOSS,
                               Event.Type.CORRUPTION,
                               Event.Type.CAPTURE_LOSS,
+                              Event.Type.REBASELINE,
                               Event.Type.REPOSITORY_LOSS)
                           .contains(event.type())
                       || (event.type() == Event.Type.CAP_BREACH

@@ -1,6 +1,7 @@
 package dev.tallow.operations.status;
 
 import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.primary.Site;
 import dev.tallow.common.work.Stall;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,15 @@ public record RemoteReport(
         Stream.concat(Stream.of(problem), problems.stream()).toList(),
         stalls,
         tenants);
+  }
+
+  /** Returns, by namespace, the deposed primary that may accept writes beside the new one. */
+  Map<String, Site> listUnfencedSites() {
+    Map<String, Site> sites = new TreeMap<>();
+    tenants.forEach(
+        tenant ->
+            tenant.findUnfencedSite().ifPresent(site -> sites.put(tenant.getId().name(), site)));
+    return sites;
   }
 
   /** Returns, by namespace, the id that holds the tenant's current data. */

@@ -223,7 +223,9 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
           status.retainedBytes(),
           standby.error(),
           progress,
-          progressedAt);
+          progressedAt,
+          standby.phase() == StandbyState.Phase.PROMOTED
+              && (standby.drain() == null || standby.drain().drainedTime() == 0));
     }
 
     /**

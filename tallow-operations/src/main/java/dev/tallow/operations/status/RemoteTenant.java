@@ -2,14 +2,17 @@ package dev.tallow.operations.status;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.Site;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Disproof;
+import dev.tallow.remote.catalog.Fencing;
 import dev.tallow.remote.catalog.PendingBackfill;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.full.FullProgress;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +74,7 @@ public record RemoteTenant(
    * @param retainedBytes the log after its watermark
    * @param progress of its pending step or load
    * @param progressedAt when it was last seen to make any progress, or to have no work
+   * @param undrained whether it is promoted, and nothing proves that the source's writes have ended
    */
   public record Standby(
       StandbyState.Phase phase,
@@ -78,7 +82,18 @@ public record RemoteTenant(
       long retainedBytes,
       @Nullable String error,
       StandbyState.@Nullable Progress progress,
-      long progressedAt) {
+      long progressedAt,
+      boolean undrained) {
+
+    public Standby(
+        StandbyState.Phase phase,
+        Position watermark,
+        long retainedBytes,
+        @Nullable String error,
+        StandbyState.@Nullable Progress progress,
+        long progressedAt) {
+      this(phase, watermark, retainedBytes, error, progress, progressedAt, false);
+    }
 
     /** The report of an earlier release lacks {@code progressedAt}. */
     long getProgressTime() {
@@ -147,6 +162,17 @@ public record RemoteTenant(
     };
   }
 
+  /** Returns the site that a promotion of this id has deposed, until its writes have ended. */
+  Optional<Site> findUnfencedSite() {
+    if (controls.findOpenDivergence().isPresent() && standby != null && standby.undrained()) {
+      return Optional.of(Site.SOURCE);
+    }
+    return Optional.ofNullable(controls.getFencing().deposed())
+        .filter(deposed -> deposed.stage() == Fencing.Stage.AWAITS_ROLE && !dropped)
+        .filter(deposed -> deposed.drain().drainedTime() == 0)
+        .map(Fencing.DeposedPrimary::site);
+  }
+
   /** Whether the recovery point stays before net changes until their proof or their backfill. */
   boolean awaitsProof() {
     return backfill != null && backfill.blocksLaterCuts();
@@ -173,7 +199,8 @@ public record RemoteTenant(
             standby.retainedBytes(),
             text,
             standby.progress(),
-            standby.progressedAt()));
+            standby.progressedAt(),
+            standby.undrained()));
   }
 
   RemoteTenant withPromotionErrorText(String text) {

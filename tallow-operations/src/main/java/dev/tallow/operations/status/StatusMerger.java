@@ -6,6 +6,7 @@ import dev.tallow.common.config.PolicySettings;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SpoolSettings;
 import dev.tallow.common.link.LinkStatus;
+import dev.tallow.common.primary.Site;
 import dev.tallow.common.work.Stall;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -66,6 +67,7 @@ public final class StatusMerger {
     Map<String, Stall> oldestStalls = findOldestStalls(stalls);
     Map<String, Long> baselineSeconds =
         requestedTenant == null ? BaselineForecast.predictEnds(catalogs, link, settings) : Map.of();
+    Map<String, Site> unfencedSites = remote == null ? Map.of() : remote.listUnfencedSites();
     List<Status.Tenant> tenants = new ArrayList<>();
     for (String name : Sets.union(queues.keySet(), catalogs.keySet())) {
       SourceTenant queue = queues.get(name);
@@ -97,7 +99,8 @@ public final class StatusMerger {
               now,
               maxLagMillis,
               settings.get(PolicySettings.TARGET, name),
-              baselineSeconds.get(name));
+              baselineSeconds.get(name),
+              unfencedSites.get(name));
       tenants.add(view.buildStatus());
     }
     tenants.sort(WORST_FIRST);

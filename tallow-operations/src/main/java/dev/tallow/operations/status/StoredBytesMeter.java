@@ -49,6 +49,9 @@ final class StoredBytesMeter {
   private final Map<TenantId, CompletableFuture<RemoteTenant.FullsSize>> listings =
       new ConcurrentHashMap<>();
 
+  /** A report that another thread or process has built may lack these results. */
+  private final Map<TenantId, RemoteTenant.FullsSize> results = new ConcurrentHashMap<>();
+
   StoredBytesMeter(ObjectStore objects, Executor executor) {
     this.objects = objects;
     this.executor = executor;
@@ -75,7 +78,8 @@ final class StoredBytesMeter {
       RemoteTenant.@Nullable FullsSize previous,
       long now,
       boolean waits) {
-    RemoteTenant.FullsSize size = takeResult(tenant, previous, Duration.ZERO);
+    RemoteTenant.FullsSize size =
+        takeResult(tenant, previous != null ? previous : results.get(tenant), Duration.ZERO);
     int fingerprint = computeFingerprint(state);
     boolean isUnchanged = size != null && size.fingerprint() == fingerprint;
     if (size != null
@@ -106,6 +110,7 @@ final class StoredBytesMeter {
     }
     try {
       RemoteTenant.FullsSize size = Uninterruptibles.getUninterruptibly(listing, timeout);
+      results.put(tenant, size);
       listings.remove(tenant, listing);
       return size;
     } catch (ExecutionException e) {

@@ -4,6 +4,7 @@ import dev.tallow.common.config.Units;
 import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.Site;
 import dev.tallow.common.work.Stall;
 import dev.tallow.operations.status.Status.State;
 import dev.tallow.remote.catalog.Controls;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param maxLagMillis the greatest lag of a working pipeline, and the time without progress after
  *     which a consumer is stalled
  * @param baselineSeconds until its running baseline ends; null if unknown
+ * @param unfencedSite a deposed primary that may accept writes too
  */
 record TenantView(
     String name,
@@ -42,7 +44,8 @@ record TenantView(
     long now,
     long maxLagMillis,
     Duration target,
-    @Nullable Long baselineSeconds) {
+    @Nullable Long baselineSeconds,
+    @Nullable Site unfencedSite) {
 
   boolean isDropped() {
     if (getControls().isCapturedAtRemote()) {
@@ -125,7 +128,7 @@ record TenantView(
         remote == null ? null : remote.usage().findStoredBytes(),
         consumers,
         id == null ? null : id.toString(),
-        overall.cause(),
+        addFenceWarning(overall.cause()),
         overall.nextStep(),
         forecast.map(LinkStatus.Backlog::etaSeconds).orElse(null),
         estimateInTargetSeconds(backup.state(), forecast.orElse(null)),
@@ -134,6 +137,15 @@ record TenantView(
         getControls().isActiveBranch(),
         remote == null ? null : remote.controls().getWritableSite(),
         backfill == null ? null : Status.Backfill.of(backfill));
+  }
+
+  /** A lost site is never fenced, so this changes no state. */
+  private @Nullable String addFenceWarning(@Nullable String cause) {
+    return unfencedSite == null
+        ? cause
+        : (cause == null ? "" : cause + "; ")
+            + "the %s site is not known to be fenced, and may accept writes too"
+                .formatted(unfencedSite);
   }
 
   private @Nullable Long estimateInTargetSeconds(

@@ -72,6 +72,15 @@ class AlertSourceTest {
   }
 
   @Test
+  void remoteSiteAlertsOnTheGapOfOneTable() throws Exception {
+    FakeRemoteSite site = new FakeRemoteSite();
+    site.events.add(Event.of(1, Event.Type.REBASELINE, "acme", "a loaded file was deleted"));
+
+    assertThat(new AlertSource.Remote(site, () -> new Settings(Map.of())).listLosses())
+        .isEqualTo(site.events);
+  }
+
+  @Test
   void remoteSpoolAlertsOnItsBreachButNotOnAStandbysLossOfCapture() throws Exception {
     Event breach = Event.of(1, Event.Type.CAP_BREACH, "acme", "the log exceeded its cap");
     Event loss = Event.of(2, Event.Type.CAPTURE_LOSS, "standby", "a WAL is missing");

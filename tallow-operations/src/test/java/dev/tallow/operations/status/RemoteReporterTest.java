@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkState;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.model.Drain;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.FullManifest;
 import dev.tallow.common.model.Gap;
@@ -23,15 +24,20 @@ import dev.tallow.common.store.Storage;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.operations.monitor.Metrics;
 import dev.tallow.remote.catalog.Backup;
+import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.primary.TermChanges;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -40,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** What a server reports about a tenant that another server owns. */
 class RemoteReporterTest {
   private static final TenantId TENANT = new TenantId("acme", 1);
+  private static final String FENCE_WARNING = "the source site is not known to be fenced";
 
   private final AtomicLong time = new AtomicLong(1_000_000);
   private final InstantSource clock = () -> Instant.ofEpochMilli(time.get());
@@ -121,6 +128,64 @@ class RemoteReporterTest {
             .readReport(null);
 
     assertThat(report.tenants().get(0).standby()).isNotNull();
+  }
+
+  @Test
+  void statusWarnsOfADeposedPrimaryUntilItIsDrained() throws Exception {
+    TenantCatalog catalog = repository.open(TENANT);
+    catalog.commit(
+        update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
+    assertThat(readCause()).contains(FENCE_WARNING);
+
+    catalog.updateControls(
+        controls ->
+            controls.updateFencing(
+                fencing -> fencing.updateDeposed(deposed -> deposed.withLateDrain(time.get()))));
+
+    assertThat(readCause()).doesNotContain(FENCE_WARNING);
+  }
+
+  @Test
+  void statusWarnsOfTheSourceAfterAFirstPromotionUntilItIsDrained() throws Exception {
+    TenantCatalog catalog = repository.open(TENANT);
+    Drain drain = new Drain(time.get(), 0, time.get());
+    catalog.updateStandby(standby -> standby.withPromotionRequested().withDrain(drain));
+    assertThat(readCause()).doesNotContain(FENCE_WARNING);
+    catalog.updateStandby(standby -> standby.withPhase(StandbyState.Phase.BASELINING));
+    catalog.updateStandby(standby -> standby.withPhase(StandbyState.Phase.FOLLOWING));
+    catalog.updateStandby(standby -> standby.withPhase(StandbyState.Phase.PROMOTED));
+    catalog.updateControls(
+        controls ->
+            controls.withDivergence(
+                new Controls.Divergence(new TenantId("acme", 2), time.get(), Long.MAX_VALUE)));
+    assertThat(readCause()).contains(FENCE_WARNING);
+
+    catalog.updateStandby(standby -> standby.withDrain(drain.withDrainedTime(time.get())));
+
+    assertThat(readCause()).doesNotContain(FENCE_WARNING);
+  }
+
+  @Test
+  void storedBytesStayKnownAfterAPublishedReportWithoutThem() throws Exception {
+    Queue<Runnable> listings = new ArrayDeque<>();
+    StoredBytesMeter meter = new StoredBytesMeter(storage.objects(), listings::add);
+    CatalogState state = repository.open(TENANT).refresh();
+    assertThat(meter.measureFulls(TENANT, state, null, time.get(), false)).isNull();
+    listings.remove().run();
+    RemoteTenant.FullsSize size = meter.measureFulls(TENANT, state, null, time.get(), false);
+
+    assertThat(meter.measureFulls(TENANT, state, null, time.get(), false))
+        .isNotNull()
+        .isEqualTo(size);
+  }
+
+  private String readCause() throws Exception {
+    RemoteReport report = createReporter().readReport(null);
+    return StatusMerger.mergeReports(
+            null, report, null, List.of(), new Settings(Map.of()), time.get())
+        .tenants()
+        .get(0)
+        .cause();
   }
 
   @Test

@@ -35,6 +35,10 @@ import java.util.TreeSet;
  */
 public final class StandbyApplier implements Closeable {
   private static final Backoff BACKOFF = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(15));
+
+  /** The message of each attempt can differ, and each new one costs a commit. */
+  private static final int FAILURES_PER_ERROR = 5;
+
   private static final long CLOCK_POLL_INTERVAL_MILLIS = 1_000;
 
   private final StandbyContext context;
@@ -120,8 +124,12 @@ public final class StandbyApplier implements Closeable {
       String error = Failures.describeFailure(e);
       // A single failure is routine when a region or the tenant moves.
       if (failureCount > 1) {
+        boolean replacesError = failureCount % FAILURES_PER_ERROR == 0;
         catalog.updateStandby(
-            state -> state.error() == null && !state.isFinal() ? state.withError(error) : state);
+            state ->
+                (state.error() == null || replacesError) && !state.isFinal()
+                    ? state.withError(error)
+                    : state);
       }
       if (e instanceof RefusedException) {
         throw new IOException(error, e);

@@ -53,6 +53,7 @@ abstract class StandbyProtectionTestBase {
   boolean promoted;
   SiteRole role;
   String writeFailure;
+  String clusterFailure;
   StandbyCluster.UnreadableFile unreadableFile;
 
   @BeforeEach
@@ -178,7 +179,12 @@ abstract class StandbyProtectionTestBase {
         StandbyCluster.class,
         (proxy, method, arguments) ->
             switch (method.getName()) {
-              case "inspect" -> Optional.of(holder);
+              case "inspect" -> {
+                if (clusterFailure != null) {
+                  throw new IOException(clusterFailure);
+                }
+                yield Optional.of(holder);
+              }
               case "claim" -> claimReplica((long) arguments[1]);
               case "unfreezeCopy", "publishFence" -> replicaCalls.add(method.getName());
               case "openJob" -> createJobRecords();

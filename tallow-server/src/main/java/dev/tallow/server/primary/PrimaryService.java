@@ -49,6 +49,10 @@ import org.slf4j.LoggerFactory;
 /** Runs the switchovers of the tenants that this server owns, and keeps their sites' roles. */
 public final class PrimaryService {
   private static final String JOB = "primary";
+
+  /** Either site can stall this job, so its reports do not name the primary. */
+  private static final String STALL_NAME = "the assignment of the sites' roles";
+
   private static final Duration INTERVAL = Duration.ofSeconds(2);
 
   /** Clients may be waiting. */
@@ -133,7 +137,7 @@ public final class PrimaryService {
     CatalogState state = catalog.getCommittedState();
     PrimaryRecord record = state.controls().primary();
     if (state.dropped() && state.controls().findPendingSwitchover().isEmpty()) {
-      context.stalls().clear(JOB, tenant.name());
+      context.stalls().clearForId(STALL_NAME, tenant);
       return;
     }
     if (record == null
@@ -169,7 +173,7 @@ public final class PrimaryService {
     if (outcome.isFault() || stopsWrites) {
       reportFault(tenant, outcome);
     } else {
-      context.stalls().clear(JOB, tenant.name());
+      context.stalls().clearForId(STALL_NAME, tenant);
     }
     switch (outcome.kind()) {
       case SETTLED -> {
@@ -208,15 +212,16 @@ public final class PrimaryService {
     if (outcome.kind() == Outcome.Kind.NEEDS_OPERATOR) {
       context
           .stalls()
-          .report(
+          .reportForId(
+              tenant,
               new Stall(
-                  JOB,
+                  STALL_NAME,
                   tenant.name(),
                   context.clock().millis(),
                   outcome.message(),
                   "promote one of the sites"));
     } else {
-      context.stalls().recordFailure(JOB, tenant.name(), new IOException(outcome.message()));
+      context.stalls().recordFailureForId(STALL_NAME, tenant, new IOException(outcome.message()));
     }
   }
 

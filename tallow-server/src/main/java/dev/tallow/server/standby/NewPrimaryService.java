@@ -50,7 +50,7 @@ final class NewPrimaryService {
 
   private void scrubPrimary(TenantId tenant) throws IOException {
     if (new PrimaryScrubber(context.catalog().open(tenant), clusters::getStandby).runOnce()) {
-      context.stalls().clear(PrimaryScrubber.JOB, tenant.name());
+      context.stalls().clearForId(PrimaryScrubber.JOB, tenant);
     }
   }
 
@@ -65,7 +65,7 @@ final class NewPrimaryService {
                 || !state.conditions().damagedTables().isEmpty())) {
           tenants.add(tenant);
           PrimaryScrubber.findStall(tenant.name(), state, context.clock().millis())
-              .ifPresent(context.stalls()::report);
+              .ifPresent(stall -> context.stalls().reportForId(tenant, stall));
         }
       } catch (IOException e) {
         LoggerFactory.getLogger(NewPrimaryService.class)

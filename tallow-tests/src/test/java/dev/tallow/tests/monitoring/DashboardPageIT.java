@@ -21,6 +21,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.awaitility.core.ConditionFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -31,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Dimension;
 import org.openqa.selenium.WebDriverException;
 import org.openqa.selenium.WebElement;
 import org.openqa.selenium.chrome.ChromeDriver;
@@ -155,6 +157,39 @@ class DashboardPageIT {
 
     assertThat(findElement("#running-full").getText()).doesNotContain("kB/s", "7.0 s");
     assertThat(findElement("#sites").getText()).contains("Source unreachable", "Link down");
+  }
+
+  @Test
+  void overviewSaysThatTheLinkIsTheLimit() {
+    responsesByRoute.put(
+        "link", "[{'time':'2026-03-01T12:00:00Z','up':true,'rates':{'full':5},'bandwidth':9}]");
+    openPage("", "#link-rate", " of ");
+    assertThat(findElement("#link-rate").getText()).doesNotContain("limit");
+
+    responsesByRoute.compute(
+        "status", (route, body) -> body.replace("'up':true", "'up':true,'limited':true"));
+
+    refreshUntil("#link-rate", "The link is the limit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1024, 1280, 1920})
+  void labelsOfTheTimeAxisDoNotOverlap(int width) {
+    Dimension size = browser.manage().window().getSize();
+    browser.manage().window().setSize(new Dimension(width, size.getHeight()));
+    try {
+      openPage("", "#tenants", "acme");
+
+      Object overlaps =
+          browser.executeScript(
+              """
+              const labels = [...document.querySelectorAll('#tenants .axis span')]
+                .map((label) => label.getBoundingClientRect()).filter((box) => box.width > 0);
+              return labels.map((box, index) => index > 0 && box.left < labels[index - 1].right)""");
+      assertThat(overlaps).asInstanceOf(InstanceOfAssertFactories.LIST).containsOnly(false);
+    } finally {
+      browser.manage().window().setSize(size);
+    }
   }
 
   @Test

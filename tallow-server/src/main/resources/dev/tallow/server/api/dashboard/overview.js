@@ -64,8 +64,9 @@ function renderLink(samples, status) {
   const latest = samples.at(-1);
   const isCurrent = status.remote_reachable && Date.parse(status.time) - Date.parse(latest.time) <= MAX_SAMPLE_AGE_MILLIS;
   const rate = Object.values(latest.rates).reduce((sum, value) => sum + value, 0);
+  const limit = status.link.limited ? '. The link is the limit: it carries no more' : '';
   setChildren('link-rate', !isCurrent ? `Unknown since ${formatTime(latest.time)} UTC`
-    : latest.up ? `${formatRate(rate)} of ${formatRate(latest.bandwidth)}` : 'Link down');
+    : latest.up ? `${formatRate(rate)} of ${formatRate(latest.bandwidth)}${limit}` : 'Link down');
   setChildren('link-chart', createLinkChart(samples));
   setChildren('link-legend', ...TRAFFIC_CLASSES.map((name) =>
     createLegendItem(`class-${name}`, formatLabel(name), isCurrent ? formatRate(latest.rates[name] ?? 0) : '')),
