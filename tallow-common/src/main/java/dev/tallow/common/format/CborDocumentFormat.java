@@ -44,7 +44,11 @@ public final class CborDocumentFormat implements DocumentFormat {
           .build();
 
   static byte[] buildHeader() {
-    return new byte[] {'T', 'D', VERSION};
+    return buildHeader(VERSION);
+  }
+
+  private static byte[] buildHeader(int version) {
+    return new byte[] {'T', 'D', (byte) version};
   }
 
   public static boolean hasCurrentVersion(byte[] content) {
@@ -59,14 +63,19 @@ public final class CborDocumentFormat implements DocumentFormat {
 
   @Override
   public byte[] encode(Object document) {
-    return encode(document, MAPPER.writer());
+    return encodeAsVersion(document, VERSION);
+  }
+
+  @Override
+  public byte[] encodeAsVersion(Object document, int version) {
+    return serializeDocument(document, MAPPER.writer(), version);
   }
 
   public byte[] encode(Object document, JavaType type) {
-    return encode(document, MAPPER.writerFor(type));
+    return serializeDocument(document, MAPPER.writerFor(type), VERSION);
   }
 
-  private static byte[] encode(Object document, ObjectWriter writer) {
+  private static byte[] serializeDocument(Object document, ObjectWriter writer, int version) {
     byte[] body;
     try {
       body = writer.writeValueAsBytes(document);
@@ -79,7 +88,7 @@ public final class CborDocumentFormat implements DocumentFormat {
               .formatted(document.getClass(), body.length, MAX_BYTES));
     }
     ByteOutput output = new ByteOutput();
-    output.writeBytes(buildHeader());
+    output.writeBytes(buildHeader(version));
     ByteOutput stream = new ByteOutput(body.length);
     stream.writeBytes(body);
     StreamCodec.write(output, stream, ZSTD_LEVEL);

@@ -7,6 +7,9 @@ public interface DocumentFormat {
 
   byte[] encode(Object document);
 
+  /** Marks {@code document}, whose type is unchanged since {@code version}, with that version. */
+  byte[] encodeAsVersion(Object document, int version);
+
   /** Decodes {@code content}; {@code name} appears in error messages. */
   <T> T decode(String name, byte[] content, Class<T> type)
       throws CorruptObjectException, NewerFormatException;

@@ -10,12 +10,17 @@ import java.util.Set;
 
 /** The link requests that fence a source, and confirm the end of a fence. */
 public final class FailoverMethods {
+  /** An agent that could not read these responses would leave a deposed source writable. */
+  public static final int RESPONSE_VERSION = 5;
+
   public static final RpcMethod<Poll, Tasks> POLL =
-      new RpcMethod<>("failover.poll", Poll.class, Tasks.class);
+      new RpcMethod<>("failover.poll", Poll.class, Tasks.class, RESPONSE_VERSION);
   public static final RpcMethod<DrainMessages.Poll, DrainMessages.Tasks> POLL_DRAINS =
-      new RpcMethod<>("failover.drains", DrainMessages.Poll.class, DrainMessages.Tasks.class);
+      new RpcMethod<>(
+          "failover.drains", DrainMessages.Poll.class, DrainMessages.Tasks.class, RESPONSE_VERSION);
   public static final RpcMethod<FinishedFailback, ReportReply> REPORT_FINISHED =
-      new RpcMethod<>("failover.finished", FinishedFailback.class, ReportReply.class);
+      new RpcMethod<>(
+          "failover.finished", FinishedFailback.class, ReportReply.class, RESPONSE_VERSION);
 
   /** An agent's question; {@code fences} are the branches for which it has fenced the source. */
   public record Poll(String agent, List<String> agents, Set<TenantId> fences) {}

@@ -14,6 +14,7 @@ import dev.tallow.common.work.Placement;
 import dev.tallow.remote.receive.LogReceiver;
 import dev.tallow.rpc.LinkHandlers;
 import dev.tallow.rpc.RpcMethod;
+import dev.tallow.rpc.full.FailoverMethods;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Objects;
@@ -23,7 +24,11 @@ import java.util.function.Function;
 /** The typed requests that a server handles. {@link AgentLink} is the other end. */
 public final class ServerLink implements LinkHandlers {
   public static final RpcMethod<BarrierRequests.Poll, BarrierRequests.Pending> POLL_BARRIERS =
-      new RpcMethod<>("log.barrier", BarrierRequests.Poll.class, BarrierRequests.Pending.class);
+      new RpcMethod<>(
+          "log.barrier",
+          BarrierRequests.Poll.class,
+          BarrierRequests.Pending.class,
+          FailoverMethods.RESPONSE_VERSION);
 
   /** Agents of release 0.3.0 call this instead of {@link #POLL_BARRIERS}. */
   public static final RpcMethod<SealRequests.Poll, SealRequests.Tenants> LIST_SEAL_REQUESTS =
@@ -109,8 +114,9 @@ public final class ServerLink implements LinkHandlers {
         Lane.FULL,
         request -> {
           Q decoded = documents.decode(method.name(), request.header(), method.requestType());
-          return documents.encode(
-              Objects.requireNonNull(handler.handle(decoded, request.payload())));
+          return documents.encodeAsVersion(
+              Objects.requireNonNull(handler.handle(decoded, request.payload())),
+              method.responseVersion());
         });
   }
 }

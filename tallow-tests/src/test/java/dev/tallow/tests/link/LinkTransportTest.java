@@ -6,18 +6,24 @@ import static org.awaitility.Awaitility.await;
 
 import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.Settings;
+import dev.tallow.common.link.BarrierRequests;
+import dev.tallow.common.link.DrainMessages;
 import dev.tallow.common.link.LinkDownException;
 import dev.tallow.common.link.Priorities;
 import dev.tallow.common.link.TrafficClass;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.store.Checksums;
+import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.work.Ownership;
 import dev.tallow.rpc.LinkClient;
 import dev.tallow.rpc.RpcMethod;
+import dev.tallow.rpc.full.FailoverMethods;
 import dev.tallow.rpc.link.Certificates;
 import dev.tallow.rpc.link.LinkSender;
+import dev.tallow.rpc.link.Request;
+import dev.tallow.rpc.link.ServerLink;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -89,6 +96,42 @@ class LinkTransportTest {
     }
     handledTexts.clear();
     return rig.agents.get(0).link();
+  }
+
+  /** The third byte of a document is its version, and release 0.5.0 refuses any above 5. */
+  @Test
+  void agentOfFormat5CanReadTheResponsesThatFenceAndDrainTheSource() throws Exception {
+    for (LinkRig.RigServer server : rig.servers) {
+      server
+          .link()
+          .register(
+              FailoverMethods.POLL_DRAINS,
+              (poll, payload) -> new DrainMessages.Tasks(Set.of(), Set.of()));
+      server
+          .link()
+          .register(
+              ServerLink.POLL_BARRIERS,
+              (poll, payload) -> new BarrierRequests.Pending(List.of(), List.of()));
+    }
+    connectAgents(1);
+
+    assertThat(
+            fetchResponse(
+                FailoverMethods.POLL_DRAINS, new DrainMessages.Poll("a", List.of("a"), Map.of())))
+        .startsWith('T', 'D', 5);
+    assertThat(fetchResponse(ServerLink.POLL_BARRIERS, new BarrierRequests.Poll(List.of())))
+        .startsWith('T', 'D', 5);
+    assertThat(fetchResponse(ECHO, new Query("", 0))).startsWith('T', 'D', DocumentFormat.VERSION);
+  }
+
+  private <Q> byte[] fetchResponse(RpcMethod<Q, ?> method, Q request) throws Exception {
+    byte[] header = rig.spoolStorage.documents().encode(request);
+    return rig.agents
+        .get(0)
+        .sender()
+        .broadcast(new Request(method.name(), header, new byte[0]))
+        .get(0)
+        .get();
   }
 
   private static Answer callEcho(LinkClient client, String tenant, byte[] payload)
