@@ -21,7 +21,7 @@ A table's lists are lost with its directory. So is HBase's `.tabledesc`, whose a
 A store with a newer file that the list lacks is not checked: a RegionServer with an older plugin may have compacted it, and a rolling upgrade would reload tables.
 
 - **Cost.** One small file for each flush or compaction at the remote site, and a second reading of each file's trailer when a region opens. Not measured.
-- **Not covered.** If the log enables a table between the loss of its directory and the next scrub, HBase's procedure never ends, and the standby stalls. With the `FILE` tracker, a region with a missing or corrupt file still does not open, which is reported.
+- **Not covered.** An enable after the loss of the directory needed [another fix](bug-enable-of-lost-table-directory-stalls-standby.md). With the `FILE` tracker, a region with a missing or corrupt file still does not open, which is reported.
 - **Tests.** `StandbyFileCases.promotionFirstLoadsATableThatWasDamagedWhileDisabled` and `onlyAnUnexplainedRemovalOfAFileIsALoss`.
 
 ## New regions

@@ -15,6 +15,8 @@ public enum PrivateField {
   MASTER_REGION_DELEGATE("master.region.MasterRegion", "region"),
   REGION_DURABILITY("regionserver.HRegion", "regionDurability"),
   REGION_WRITE_STATE("regionserver.HRegion", "writestate"),
+  SNAPSHOT_REGION_DISPATCHED("master.procedure.SnapshotRegionProcedure", "dispatched"),
+  SNAPSHOT_REGION_SUCCEEDED("master.procedure.SnapshotRegionProcedure", "succ"),
   SNAPSHOT_STATUS("master.procedure.SnapshotProcedure", "status"),
   STORE_COMPACTING_FILES("regionserver.HStore", "filesCompacting"),
   TRACKER_COLUMNS("regionserver.querymatcher.NewVersionBehaviorTracker", "columns"),

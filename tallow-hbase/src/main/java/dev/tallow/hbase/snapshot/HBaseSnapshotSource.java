@@ -217,7 +217,8 @@ public final class HBaseSnapshotSource implements SnapshotSource {
             name,
             admin.snapshotAsync(
                 new SnapshotDescription(snapshotName, name, type, null, -1, -1, properties)),
-            timeout);
+            timeout,
+            FullSettings.SNAPSHOT_TIMEOUT.key());
       } catch (IOException e) {
         // HBase's procedure fails for such a name after the plugin has completed the snapshot.
         if (StoreFileLinks.isLinkable(name) || !listSnapshots().containsKey(snapshotName)) {
@@ -242,8 +243,10 @@ public final class HBaseSnapshotSource implements SnapshotSource {
         && new ControlDirectory(spool, configuration).getJournal().isUncreated(table);
   }
 
-  private static void waitForSnapshot(
-      Admin admin, TableName table, Future<Void> snapshot, Duration timeout) throws IOException {
+  /** Throws if a region stays offline, or after {@code timeout}, which {@code timeoutKey} sets. */
+  public static void waitForSnapshot(
+      Admin admin, TableName table, Future<Void> snapshot, Duration timeout, String timeoutKey)
+      throws IOException {
     long deadline = System.nanoTime() + timeout.toNanos();
     Optional<String> previous = Optional.empty();
     while (!tryWaitForSnapshot(
@@ -254,8 +257,8 @@ public final class HBaseSnapshotSource implements SnapshotSource {
       }
       if (System.nanoTime() - deadline >= 0) {
         throw new IOException(
-            "the snapshot of table %s exceeded full.snapshot-timeout=%ds"
-                .formatted(table, timeout.toSeconds()));
+            "the snapshot of table %s exceeded %s=%ds"
+                .formatted(table, timeoutKey, timeout.toSeconds()));
       }
       previous = offline;
     }

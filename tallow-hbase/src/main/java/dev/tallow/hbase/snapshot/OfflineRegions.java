@@ -22,13 +22,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Finds the regions for which a snapshot of an enabled table would wait. */
-final class OfflineRegions {
+public final class OfflineRegions {
   private static final Logger LOG = LoggerFactory.getLogger(OfflineRegions.class);
 
   private OfflineRegions() {}
 
   /** Describes the first such region, and counts the others; empty if the table is not enabled. */
-  static Optional<String> describeRegions(Admin admin, TableName table) throws IOException {
+  public static Optional<String> describeRegions(Admin admin, TableName table) throws IOException {
     if (!admin.tableExists(table) || !admin.isTableEnabled(table)) {
       return Optional.empty();
     }

@@ -23,6 +23,7 @@ import dev.tallow.hbase.adapt.TableAdapter;
 import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.hbase.restore.TableLoader;
 import dev.tallow.plugin.standby.Fence;
+import dev.tallow.plugin.standby.StoreInventory;
 import dev.tallow.remote.standby.StagingTables;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
@@ -231,6 +232,7 @@ final class HBaseReplica implements StandbyReplica {
     schemas.remove(schema.name());
     try (Admin admin = openAdmin()) {
       if (admin.tableExists(qualify(schema.name()))) {
+        StoreInventory.requireTableDirectory(site.getConfiguration(), qualify(schema.name()));
         OwnerGrants.modifyTable(
             admin,
             createAdapter()
@@ -273,6 +275,7 @@ final class HBaseReplica implements StandbyReplica {
         return;
       }
       if (enabled) {
+        StoreInventory.requireTableDirectory(site.getConfiguration(), name);
         admin.enableTable(name);
       } else {
         admin.disableTable(name);

@@ -3,14 +3,16 @@ package dev.tallow.hbase.standby;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.hbase.HBaseSite;
-import dev.tallow.hbase.Procedures;
 import dev.tallow.hbase.SnapshotDirectory;
+import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
+import dev.tallow.hbase.snapshot.OfflineRegions;
 import dev.tallow.hbase.snapshot.SnapshotInspector;
 import dev.tallow.plugin.standby.AppliedPurge;
 import dev.tallow.plugin.standby.ClonedTable;
 import dev.tallow.remote.clone.SnapshotCluster;
 import dev.tallow.remote.clone.StandbySnapshot;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -105,12 +107,23 @@ public final class HBaseStandbySnapshots implements SnapshotCluster {
   }
 
   @Override
+  public Optional<String> describeOfflineRegions(TenantId tenant, String table) throws IOException {
+    try (Admin admin = site.getConnection().getAdmin()) {
+      return OfflineRegions.describeRegions(admin, TableName.valueOf(tenant.name(), table));
+    }
+  }
+
+  @Override
   public void takeSnapshot(TenantId tenant, String table, String name) throws IOException {
     TableName standby = TableName.valueOf(tenant.name(), table);
     List<AppliedPurge> purges = AppliedPurge.readAll(site.getConnection(), standby);
     try (Admin admin = site.openAdminForDdl()) {
-      Procedures.waitForProcedure(
-          admin, admin.snapshotAsync(new SnapshotDescription(name, standby, SnapshotType.FLUSH)));
+      HBaseSnapshotSource.waitForSnapshot(
+          admin,
+          standby,
+          admin.snapshotAsync(new SnapshotDescription(name, standby, SnapshotType.FLUSH)),
+          Duration.ofMillis(admin.getSyncWaitTimeout()),
+          "hbase.client.sync.wait.timeout.msec");
     }
     AppliedPurge.writeAll(site.getConnection(), ClonedTable.getPurgesName(name), purges);
   }

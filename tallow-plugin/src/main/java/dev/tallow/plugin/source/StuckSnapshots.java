@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.apache.hadoop.hbase.ScheduledChore;
 import org.apache.hadoop.hbase.Stoppable;
@@ -18,17 +18,19 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets HBase clean archived files while snapshots of Tallow make no progress.
  *
- * <p>Such a procedure cannot be aborted, and HBase's snapshot cleaner deletes nothing while its
+ * <p>HBase cannot abort such a procedure, and its snapshot cleaner deletes nothing while its
  * manager lists any procedure. An unlisted procedure's files are still kept through its working
- * directory, and an agent replaces a snapshot that lacks a file. The list also prevents splits and
- * merges of the table, so a procedure is unlisted only for the duration of a cleaner pass.
+ * directory, and its reader detects a missing file. The list also prevents splits and merges of the
+ * table, so a procedure is unlisted only for the duration of a cleaner pass.
  */
 final class StuckSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(StuckSnapshots.class);
-  static final Pattern TALLOW_SNAPSHOT = Pattern.compile("tallow-[a-z]+-[0-9a-f]{16}");
 
   /** Longer than an agent waits for an offline region. */
   private static final long PROGRESS_TIMEOUT_MILLIS = 30_000;
+
+  /** A standby's snapshot is optional, and its table's reload and promotion wait for it. */
+  private static final long ABORT_TIMEOUT_MILLIS = 60_000;
 
   private static final int RETRY_PERIOD_MILLIS = 2000;
 
@@ -39,7 +41,10 @@ final class StuckSnapshots {
     this.master = master;
   }
 
-  /** Schedules the retries of idle region procedures, until {@code stopper} is stopped. */
+  /**
+   * Schedules the aborts and the retries of idle region procedures, until {@code stopper} is
+   * stopped.
+   */
   void scheduleRetries(Stoppable stopper) {
     master
         .getChoreService()
@@ -47,15 +52,23 @@ final class StuckSnapshots {
             new ScheduledChore("TallowSnapshotRetry", stopper, RETRY_PERIOD_MILLIS) {
               @Override
               protected void chore() {
+                Hook.runGuarded(StuckSnapshots.this::abortStandbySnapshots, cause -> {});
                 Hook.runGuarded(StuckSnapshots.this::retryRegionProcedures, cause -> {});
               }
             });
   }
 
+  private void abortStandbySnapshots() throws IOException {
+    long deadline = System.currentTimeMillis() - ABORT_TIMEOUT_MILLIS;
+    for (var stuck : findStuckSnapshots(deadline, SnapshotKind.STANDBY::equals).entrySet()) {
+      SnapshotAbort.abortSnapshot(stuck.getKey(), stuck.getValue());
+    }
+  }
+
   private void retryRegionProcedures() throws IOException {
     long deadline = System.currentTimeMillis() - PROGRESS_TIMEOUT_MILLIS;
     List<Procedure<?>> children =
-        findStuckSnapshots(deadline).values().stream().flatMap(List::stream).toList();
+        findStuckSnapshots(deadline, kind -> true).values().stream().flatMap(List::stream).toList();
     if (!children.isEmpty()) {
       SnapshotRegionRetry.retryIdleProcedures(master, children, deadline);
     }
@@ -64,7 +77,8 @@ final class StuckSnapshots {
   /** Unlists the snapshots without progress. */
   synchronized void beginCleanerPass() throws IOException {
     long deadline = System.currentTimeMillis() - PROGRESS_TIMEOUT_MILLIS;
-    for (SnapshotProcedure snapshot : findStuckSnapshots(deadline).keySet()) {
+    for (SnapshotProcedure snapshot :
+        findStuckSnapshots(deadline, SnapshotKind::toleratesMissingFiles).keySet()) {
       LOG.warn(
           "snapshot {} of table {} makes no progress; it does not block this pass of the HFile cleaner",
           snapshot.getSnapshotDesc().getName(),
@@ -77,8 +91,8 @@ final class StuckSnapshots {
   }
 
   /** Returns Tallow's snapshots without progress since {@code deadline}, with their children. */
-  private Map<SnapshotProcedure, List<Procedure<?>>> findStuckSnapshots(long deadline)
-      throws IOException {
+  private Map<SnapshotProcedure, List<Procedure<?>>> findStuckSnapshots(
+      long deadline, Predicate<SnapshotKind> kindFilter) throws IOException {
     if (!master.isInitialized() || !master.getSnapshotManager().isTakingAnySnapshot()) {
       return Map.of();
     }
@@ -92,7 +106,9 @@ final class StuckSnapshots {
       if (procedure instanceof SnapshotProcedure snapshot
           && !snapshot.isFinished()
           && snapshot.getSubmittedTime() < deadline
-          && TALLOW_SNAPSHOT.matcher(snapshot.getSnapshotDesc().getName()).matches()
+          && SnapshotKind.findKind(snapshot.getSnapshotDesc().getName())
+              .filter(kindFilter)
+              .isPresent()
           && children.stream().allMatch(child -> getProgressTime(child) < deadline)) {
         stuck.put(snapshot, children);
       }

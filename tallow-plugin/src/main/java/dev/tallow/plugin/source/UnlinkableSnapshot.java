@@ -51,7 +51,7 @@ public final class UnlinkableSnapshot implements InvocationHandler {
    */
   public static void observeProcedure(MasterServices master, SnapshotDescription snapshot) {
     try {
-      if (!StuckSnapshots.TALLOW_SNAPSHOT.matcher(snapshot.getName()).matches()
+      if (!SnapshotKind.BACKUP.matchesName(snapshot.getName())
           || StoreFileLinks.isLinkable(snapshot.getTableName())) {
         return;
       }

@@ -194,7 +194,7 @@ public final class StoreInventory {
   public Optional<String> findMissingFile() throws IOException {
     Map<String, Long> expiryByFile = readFiles();
     if (expiryByFile.isEmpty()) {
-      return findMissingTableDirectory();
+      return findMissingTableDirectory(configuration, region.getTable());
     }
     Map<String, FileStatus> storedFiles = listStoredFiles();
     long listTime = fileSystem.getFileStatus(path).getModificationTime();
@@ -220,11 +220,23 @@ public final class StoreInventory {
    * The lists are lost with their table's directory. So is the descriptor, which HBase writes
    * before any region opens.
    */
-  private Optional<String> findMissingTableDirectory() throws IOException {
-    Path tableDirectory = storeDirectory.getParent().getParent();
-    return fileSystem.exists(new Path(tableDirectory, FSTableDescriptors.TABLEINFO_DIR))
+  private static Optional<String> findMissingTableDirectory(
+      Configuration configuration, TableName table) throws IOException {
+    Path tableDirectory = getDirectory(configuration, table).getParent();
+    return tableDirectory
+            .getFileSystem(configuration)
+            .exists(new Path(tableDirectory, FSTableDescriptors.TABLEINFO_DIR))
         ? Optional.empty()
         : Optional.of("table directory %s was deleted".formatted(tableDirectory));
+  }
+
+  /** Without the directory, an enable never ends, and an alter hides the loss from the scrub. */
+  public static void requireTableDirectory(Configuration configuration, TableName table)
+      throws IOException {
+    Optional<String> loss = findMissingTableDirectory(configuration, table);
+    if (loss.isPresent()) {
+      throw new IOException(loss.get());
+    }
   }
 
   /** Lists the paths of the listed files that exist. */

@@ -11,23 +11,21 @@ import dev.tallow.common.work.Failures;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.NetSegments;
-import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.image.LogRange;
 import dev.tallow.remote.image.TenantImage;
 import dev.tallow.remote.restore.RestoreRequest;
 import dev.tallow.remote.restore.RestoreSpec;
+import dev.tallow.remote.restore.Restores;
 import dev.tallow.remote.restore.TableCloner;
 import dev.tallow.remote.restore.TablePath;
 import dev.tallow.remote.standby.LogReplay;
 import dev.tallow.remote.standby.StandbyContext;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -46,9 +44,6 @@ public record SnapshotCloner(
     Supplier<Settings> settings,
     Function<TenantId, StandbyContext> contexts)
     implements TableCloner {
-  /** Nothing renews the pin during a replay. */
-  private static final Duration PIN_LEASE = Duration.ofHours(12);
-
   /** What the tables of one call of {@link #cloneTables} share. */
   private record Attempt(
       RestoreSpec spec,
@@ -67,11 +62,10 @@ public record SnapshotCloner(
         throw refuseWithoutSnapshot();
       }
       StandbyContext context = contexts.apply(spec.tenant());
-      try (PinLease lease =
-              new PinLease(
-                  context.catalog(), "clone-" + UUID.randomUUID(), PIN_LEASE, context.clock());
-          CloneCluster.Staging staging = clones.createStaging(spec)) {
-        Attempt attempt = new Attempt(spec, context, lease.acquire(), staging, records);
+      try (CloneCluster.Staging staging = clones.createStaging(spec)) {
+        // Renews the job's pin, which whichever server ends the job releases.
+        CatalogState state = context.catalog().pin(spec.id(), Restores.PIN_LEASE);
+        Attempt attempt = new Attempt(spec, context, state, staging, records);
         return IoFutures.mapAll(
             IntStream.range(0, tables.size()).boxed().toList(),
             index -> tryCloneTable(attempt, index, tables.get(index)));

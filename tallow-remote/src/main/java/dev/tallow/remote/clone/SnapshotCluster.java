@@ -35,6 +35,9 @@ public interface SnapshotCluster {
   /** Returns why no snapshot of a standby table with its present schema can be cloned. */
   Optional<String> findSchemaObstacle(TenantId tenant, String table) throws IOException;
 
+  /** Describes the regions of a standby table for which a snapshot would wait. */
+  Optional<String> describeOfflineRegions(TenantId tenant, String table) throws IOException;
+
   /** Flushes and snapshots a standby table, and stores its recorded purges with the snapshot. */
   void takeSnapshot(TenantId tenant, String table, String name) throws IOException;
 

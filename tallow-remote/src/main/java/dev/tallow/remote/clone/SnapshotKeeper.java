@@ -51,8 +51,16 @@ public final class SnapshotKeeper {
   private final Supplier<Settings> settings;
   private final InstantSource clock;
   private final Map<String, Long> retryTimesByTable = new HashMap<>();
+  private final Map<String, Long> attemptTimesByTable = new HashMap<>();
   private Map<String, Map<String, Long>> sizesByNamespace = Map.of();
   private long nextMeasurementTime;
+
+  /** A table over the threshold; {@code snapshotTime} is that of its newest snapshot, or 0. */
+  private record Candidate(TenantId tenant, String table, long snapshotTime) {
+    String formatKey() {
+      return tenant + ":" + table;
+    }
+  }
 
   public SnapshotKeeper(
       SnapshotCluster cluster,
@@ -157,35 +165,62 @@ public final class SnapshotKeeper {
       nextMeasurementTime = now + intervalMillis / MEASUREMENTS_PER_INTERVAL;
     }
     retryTimesByTable.values().removeIf(time -> time <= now);
-    long threshold = settings.get().get(RestoreSettings.SNAPSHOT_THRESHOLD);
     long deadline = clock.millis() + getPassDelay().toMillis();
-    for (TenantId tenant : keptByTenant.keySet()) {
-      Set<String> currentTables =
-          keptByTenant.getOrDefault(tenant, List.of()).stream()
-              .filter(snapshot -> snapshot.takenTime() > now - intervalMillis)
-              .map(StandbySnapshot::table)
-              .collect(Collectors.toSet());
-      for (var size : sizesByNamespace.getOrDefault(tenant.name(), Map.of()).entrySet()) {
-        String key = tenant + ":" + size.getKey();
-        if (size.getValue() >= threshold
-            && !currentTables.contains(size.getKey())
-            && !retryTimesByTable.containsKey(key)
-            && clock.millis() < deadline) {
-          long delayMillis = tryTakeSnapshot(tenant, size.getKey());
-          retryTimesByTable.put(key, clock.millis() + delayMillis);
-        }
+    for (Candidate candidate : listCandidates(keptByTenant)) {
+      if (candidate.snapshotTime() <= now - intervalMillis
+          && !retryTimesByTable.containsKey(candidate.formatKey())
+          && clock.millis() < deadline) {
+        long delayMillis = tryTakeSnapshot(candidate);
+        retryTimesByTable.put(candidate.formatKey(), clock.millis() + delayMillis);
       }
     }
   }
 
+  /**
+   * Orders the tables by their last snapshot or attempt, oldest first. An attempt counts, so that
+   * tables whose snapshots fail or exceed the cap do not starve the others.
+   */
+  private List<Candidate> listCandidates(Map<TenantId, List<StandbySnapshot>> keptByTenant) {
+    long threshold = settings.get().get(RestoreSettings.SNAPSHOT_THRESHOLD);
+    List<Candidate> candidates = new ArrayList<>();
+    keptByTenant.forEach(
+        (tenant, kept) -> {
+          Map<String, Long> snapshotTimes =
+              kept.stream()
+                  .collect(
+                      Collectors.toMap(
+                          StandbySnapshot::table, StandbySnapshot::takenTime, Math::max));
+          for (var size : sizesByNamespace.getOrDefault(tenant.name(), Map.of()).entrySet()) {
+            if (size.getValue() >= threshold) {
+              candidates.add(
+                  new Candidate(
+                      tenant, size.getKey(), snapshotTimes.getOrDefault(size.getKey(), 0L)));
+            }
+          }
+        });
+    attemptTimesByTable
+        .keySet()
+        .retainAll(candidates.stream().map(Candidate::formatKey).collect(Collectors.toSet()));
+    candidates.sort(
+        Comparator.comparingLong(
+            candidate ->
+                Math.max(
+                    candidate.snapshotTime(),
+                    attemptTimesByTable.getOrDefault(candidate.formatKey(), 0L))));
+    return candidates;
+  }
+
   /** Returns the time for which no other attempt follows. */
-  private long tryTakeSnapshot(TenantId tenant, String table) throws InterruptedException {
+  private long tryTakeSnapshot(Candidate candidate) throws InterruptedException {
+    TenantId tenant = candidate.tenant();
+    String table = candidate.table();
     try {
       TenantCatalog tenantCatalog = catalog.open(tenant);
       CatalogState before = tenantCatalog.getState();
       if (!canTakeSnapshot(before, table)) {
         return 0;
       }
+      attemptTimesByTable.put(candidate.formatKey(), clock.millis());
       Optional<SnapshotCluster.Obstacle> obstacle =
           cluster
               .findSchemaObstacle(tenant, table)
@@ -220,6 +255,12 @@ public final class SnapshotKeeper {
   private Optional<SnapshotCluster.Obstacle> takeSnapshot(
       TenantCatalog tenantCatalog, CatalogState before, String table)
       throws IOException, InterruptedException {
+    // HBase retries the snapshot of an offline region or a missing file, and DDL waits for it.
+    Optional<String> offline = cluster.describeOfflineRegions(tenantCatalog.getTenant(), table);
+    if (offline.isPresent()) {
+      return Optional.of(new SnapshotCluster.Obstacle(offline.get(), true));
+    }
+    requireIntactCopy(tenantCatalog.getTenant(), before, table);
     String name = StandbySnapshot.formatPrefix(tenantCatalog.getTenant()) + UUID.randomUUID();
     cluster.takeSnapshot(tenantCatalog.getTenant(), table, name);
     long takenTime = clock.millis();

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
 /** The operator's requests. Any server may answer any of them. */
 public final class Restores {
   /** Long enough for a job to outlast an outage of every server. */
-  static final Duration PIN_LEASE = Duration.ofDays(2);
+  public static final Duration PIN_LEASE = Duration.ofDays(2);
 
   private final RestoreContext context;
   private final Map<String, RestoreRequest> requestsByJob = new HashMap<>();

@@ -23,7 +23,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The pin of a restore by cloning, after that restore has completed. */
 class ClonePinTest extends StandbyProtectionTestBase {
@@ -35,9 +34,6 @@ class ClonePinTest extends StandbyProtectionTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "no later attempt releases a dead server's pin",
-      withExceptions = AssertionError.class)
   void tenantIsErasableAfterACloneWhoseFirstServerDied() throws IOException {
     runClone(() -> writeFailure = "the server has died");
     checkState(writeFailure != null, "the first attempt did not clone");

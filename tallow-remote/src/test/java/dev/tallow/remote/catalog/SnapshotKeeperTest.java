@@ -169,6 +169,19 @@ class SnapshotKeeperTest extends StandbyProtectionTestBase {
     assertThat(records).hasSize(1);
   }
 
+  @Test
+  void fileThatIsLostDuringTheSnapshotGetsNoRecord() throws Exception {
+    duringSnapshot =
+        () ->
+            unreadableFile =
+                Optional.of(new StandbyCluster.UnreadableFile(true, "a file is missing"));
+
+    runHourlyPasses(1);
+
+    assertThat(names).hasSize(1);
+    assertThat(records).isEmpty();
+  }
+
   private final class FakeCluster implements SnapshotCluster {
     @Override
     public Map<String, Map<String, Long>> measureTables() {
@@ -187,6 +200,11 @@ class SnapshotKeeperTest extends StandbyProtectionTestBase {
 
     @Override
     public Optional<String> findSchemaObstacle(TenantId tenant, String table) {
+      return Optional.empty();
+    }
+
+    @Override
+    public Optional<String> describeOfflineRegions(TenantId tenant, String table) {
       return Optional.empty();
     }
 

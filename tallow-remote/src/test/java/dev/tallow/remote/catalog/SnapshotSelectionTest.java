@@ -19,13 +19,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The standby tables of which a snapshot is started, if each snapshot takes a second. */
 class SnapshotSelectionTest extends StandbyProtectionTestBase {
   private final Map<String, Long> sizesByTable = new TreeMap<>();
   private final List<StandbySnapshot> records = new ArrayList<>();
   private final Set<String> startedTables = new TreeSet<>();
+  private Set<String> offlineTables = Set.of();
+  private boolean failsSnapshots;
 
   @Test
   void eachTableGetsASnapshotIfAllFitTheInterval() throws Exception {
@@ -35,9 +36,6 @@ class SnapshotSelectionTest extends StandbyProtectionTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "each pass begins with the same tables, and ends at its deadline",
-      withExceptions = AssertionError.class)
   void eachTableGetsASnapshotIfTheyExceedTheInterval() throws Exception {
     runPasses(10, 40);
 
@@ -46,15 +44,30 @@ class SnapshotSelectionTest extends StandbyProtectionTestBase {
 
   /** HBase retries such a snapshot without limit, and the table's reload waits for it. */
   @Test
-  @ExpectedToFail(
-      value = "the table is scrubbed only after its snapshot",
-      withExceptions = AssertionError.class)
   void tableWithAMissingFileStartsNoSnapshot() throws Exception {
     unreadableFile = new StandbyCluster.UnreadableFile(true, "a linked store file is missing");
 
     runPasses(1, 1);
 
     assertThat(startedTables).isEmpty();
+  }
+
+  @Test
+  void tableWithAnOfflineRegionStartsNoSnapshot() throws Exception {
+    offlineTables = Set.of("table0");
+
+    runPasses(2, 1);
+
+    assertThat(startedTables).containsExactly("table1");
+  }
+
+  @Test
+  void eachTableGetsAnAttemptIfAllSnapshotsFail() throws Exception {
+    failsSnapshots = true;
+
+    runPasses(10, 10);
+
+    assertThat(startedTables).isEqualTo(sizesByTable.keySet());
   }
 
   private void runPasses(int tableCount, int passCount) throws IOException, InterruptedException {
@@ -93,7 +106,13 @@ class SnapshotSelectionTest extends StandbyProtectionTestBase {
               case "listRecords" -> List.copyOf(records);
               case "storeRecord" -> records.add((StandbySnapshot) arguments[0]);
               case "measureUsage" -> new SnapshotCluster.Usage(1, 0);
-              case "findObstacle", "findSchemaObstacle" -> Optional.empty();
+              case "findObstacle" ->
+                  Optional.of(new SnapshotCluster.Obstacle("a split parent", true))
+                      .filter(obstacle -> failsSnapshots);
+              case "findSchemaObstacle" -> Optional.empty();
+              case "describeOfflineRegions" ->
+                  Optional.of("a region is CLOSED")
+                      .filter(cause -> offlineTables.contains((String) arguments[1]));
               case "takeSnapshot" -> {
                 fixture.time.addAndGet(1_000);
                 yield startedTables.add((String) arguments[1]);

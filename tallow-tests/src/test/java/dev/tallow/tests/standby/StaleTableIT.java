@@ -48,7 +48,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs, re-baselines and invalidated tables at a real standby, fed with scripted logs. */
-class StaleTableIT implements PromotionCases, StandbyFileCases, CellBlockCases, ClockLeadCases {
+class StaleTableIT
+    implements PromotionCases, StandbyFileCases, CellBlockCases, ClockLeadCases, BlockedDdlCases {
   @RegisterExtension
   static final ClusterFixture FIXTURE =
       new ClusterFixture(CellBlockCases.createSpec().withAgents(0).withServers(0));
