@@ -141,7 +141,7 @@ public final class BatchCollector {
     ShardState state = shard.getState();
     boolean blocked =
         outcome == ShardCapture.Outcome.OUT_OF_SPACE && state.getBatchBytes() >= bytesBefore;
-    abandonStalledTenant(state, blocked ? 0 : shards.getBudget().getPinnedBytes());
+    abandonStalledTenant(state, blocked);
     if (backlogged) {
       startedRead = startRead(null);
     }
@@ -183,7 +183,7 @@ public final class BatchCollector {
   /** The second half of {@link #runOnce}, once a pass has committed the removal. */
   void freeStalledSlices() throws IOException {
     compactBatches(shard.getState());
-    abandonStalledTenant(shard.getState(), shards.getBudget().getPinnedBytes());
+    abandonStalledTenant(shard.getState(), false);
   }
 
   /** Whether the pass after one that ended with {@code outcome} may depend on a collection. */
@@ -305,8 +305,12 @@ public final class BatchCollector {
     }
   }
 
-  /** Abandons the largest stalled tenant if all of them hold more than {@code limitBytes}. */
-  private void abandonStalledTenant(ShardState state, long limitBytes) throws IOException {
+  /**
+   * Abandons the largest stalled tenant if all of them hold too much. While capture is {@code
+   * blocked}, far less suffices, unless other tenants fill the shard: those are sealed or stall
+   * too.
+   */
+  private void abandonStalledTenant(ShardState state, boolean blocked) throws IOException {
     // The log after a loss restores nothing before a new baseline, so it gets no second timeout.
     Set<String> broken =
         state.slices().stream()
@@ -319,7 +323,9 @@ public final class BatchCollector {
             .filter(slice -> slice.extent() != null)
             .filter(slice -> broken.contains(slice.tenant()) || isStalled(slice.tenant(), timeout))
             .toList();
-    if (sumBytes(stalled) <= limitBytes) {
+    long pinnedBytes = shards.getBudget().getPinnedBytes();
+    long otherBytes = sumBytes(state.slices()) - sumBytes(stalled);
+    if (sumBytes(stalled) <= (blocked ? Math.min(pinnedBytes / 4, otherBytes) : pinnedBytes)) {
       return;
     }
     List<Slice> largest =

@@ -24,12 +24,14 @@ import dev.tallow.source.spool.Spool;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -176,6 +178,46 @@ class BatchCollectorTest {
       collector.runOnce(ShardCapture.Outcome.OUT_OF_SPACE);
     }
     assertThat(shard.getState().slices()).isEmpty();
+  }
+
+  @Test
+  void fullShardAbandonsTheTenantThatFillsItAndNotASmallOneThatStalledEarlier(
+      @TempDir Path directory) throws IOException {
+    Settings settings = new Settings(Map.of("log.cap", "40MB", "capture.shards", "1"));
+    Storage storage = Storages.open(new FileObjectStore(directory));
+    Shards shards = Shards.open(storage, () -> settings);
+    Shard shard = shards.listShards().get(0);
+    Spool spool = new CappedSpool(storage, () -> settings, CLOCK);
+    AtomicLong time = new AtomicLong(1_000_000);
+    InstantSource clock = () -> Instant.ofEpochMilli(time.get());
+    BatchCollector collector =
+        new BatchCollector(shards, shard, spool, null, () -> settings, clock, Runnable::run);
+    spool.open("small").register();
+    spool.open("large").register();
+    commitPass(shard, 99, createUnsealedSlice("small", 1_000));
+    collector.runOnce(ShardCapture.Outcome.WAITING);
+    time.addAndGet(61_000);
+    commitPass(shard, 99, createUnsealedSlice("large", (int) shards.getBudget().getCaptureBytes()));
+
+    collector.runOnce(ShardCapture.Outcome.OUT_OF_SPACE);
+    assertThat(listTenantsWithLoss(shard)).isEmpty();
+
+    time.addAndGet(61_000);
+    collector.runOnce(ShardCapture.Outcome.OUT_OF_SPACE);
+    assertThat(listTenantsWithLoss(shard)).containsExactly("large");
+  }
+
+  private static Slice createUnsealedSlice(String tenant, int byteCount) {
+    var writes = new Slice.Span("t", new RegionEpoch("region", 1, 5, KeyRange.ALL), 100, 200);
+    var extent = new Slice.Extent(tenant, byteCount, 0, byteCount, 0, null);
+    return new Slice(tenant, tenant, List.of(writes), List.of(), extent, null);
+  }
+
+  private static List<String> listTenantsWithLoss(Shard shard) throws IOException {
+    return shard.getState().slices().stream()
+        .filter(slice -> slice.lostRange() != null)
+        .map(Slice::tenant)
+        .toList();
   }
 
   private static void commitPass(Shard shard, long time, Slice... slices) throws IOException {
