@@ -7,5 +7,5 @@
 - **Also.** A client's restore of a snapshot and its truncation of a region left the lists out of date, which would have been a false loss. The master's plugin now accounts for both. An independent tester (a model) found a third false loss: HBase deletes an expired MOB file that store files still list, so the scrub skips those.
 - **Rejected.** A hold would also stop the standby, and refuse the switchover that repairs the tenant.
 - **Cost.** A tenant that has changed its primary is scrubbed at both sites.
-- **Not covered.** A full that ends between a loss and the next scrub still makes the cuts since the switchover suspect. They stay restorable with `--allow-suspect`. A MOB family whose TTL is raised after such a deletion is reported as damaged until its major compaction.
+- **Not covered.** A full that ends between a loss and the next scrub still makes the cuts since the switchover suspect. They stay restorable with `--allow-suspect`. A MOB family whose TTL is raised after such a deletion is reported as damaged, [rightly](bug-cloned-mob-table-loses-values.md#the-report-of-damage-after-a-raised-ttl-is-true).
 - **Tests.** `SuspectsTest.damagedPrimaryNeitherDisprovesNorExpiresBackupsUntilItsRepair` and `fullOfTheNewPrimaryWithdrawsNoCutBeforeItsSwitchover`, `StandbyFileCases.onlyAnUnexplainedRemovalOfAFileIsALoss`.

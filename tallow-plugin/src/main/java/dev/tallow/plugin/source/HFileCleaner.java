@@ -13,7 +13,10 @@ import org.apache.hadoop.hbase.master.cleaner.BaseHFileCleanerDelegate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
-/** Holds the archived files that a WAL marker names until they are captured, within the budget. */
+/**
+ * Holds the archived files that a WAL marker names until they are captured, within the budget, and
+ * the {@link LinkedMobFiles}.
+ */
 public final class HFileCleaner extends BaseHFileCleanerDelegate implements HoldingCleaner {
   /** HBase adds this to the name of a loaded file that has a sequence id. */
   private static final String LOADED_FILE_INFIX = "_SeqId_";
@@ -22,6 +25,7 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
   private volatile Set<String> heldNames = Set.of();
 
   private volatile @Nullable StuckSnapshots stuckSnapshots;
+  private volatile @Nullable LinkedMobFiles linkedMobFiles;
 
   public HFileCleaner() {
     HeldFiles.markLoaded(HFileCleaner.class);
@@ -32,6 +36,9 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
     if (parameters != null
         && parameters.get(HMaster.MASTER) instanceof MasterServices services
         && PluginLinkage.findSourceFault().isEmpty()) {
+      linkedMobFiles =
+          new LinkedMobFiles(
+              services.getConfiguration(), () -> services.getTableDescriptors().getAll().values());
       StuckSnapshots snapshots = new StuckSnapshots(services);
       stuckSnapshots = snapshots;
       Hook.runGuarded(() -> snapshots.scheduleRetries(this), cause -> {});
@@ -41,6 +48,7 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
   @Override
   public void preClean() {
     HoldingCleaner.super.preClean();
+    Optional.ofNullable(linkedMobFiles).ifPresent(LinkedMobFiles::beginPass);
     StuckSnapshots snapshots = stuckSnapshots;
     if (snapshots != null) {
       Hook.runGuarded(snapshots::beginCleanerPass, cause -> {});
@@ -66,7 +74,8 @@ public final class HFileCleaner extends BaseHFileCleanerDelegate implements Hold
 
   @Override
   public Iterable<FileStatus> getDeletableFiles(Iterable<FileStatus> files) {
-    return selectDeletable(files);
+    LinkedMobFiles mobFiles = linkedMobFiles;
+    return selectDeletable(mobFiles == null ? files : mobFiles.selectDeletable(files));
   }
 
   @Override

@@ -108,7 +108,8 @@ final class MobFileCleaner {
     if (orphans.isEmpty()) {
       return;
     }
-    Set<String> referencedNames = readReferencedNames(fileSystem, tableDirectory, family);
+    Set<String> referencedNames =
+        readReferencedNames(configuration, tableDirectory, family.getNameAsString());
     for (Path file : orphans) {
       // A link is named TABLE=REGION-TARGET, and a MOB file's own name has no '-'. HFileLink does
       // not recognize such a link, because the name of a MOB file ends in _REGION.
@@ -129,18 +130,18 @@ final class MobFileCleaner {
    * Reads store files until a listing has no new one. Only an existing file can pass a reference to
    * another, and HBase commits the output of a compaction or split before it archives the input.
    */
-  private Set<String> readReferencedNames(
-      FileSystem fileSystem, Path tableDirectory, ColumnFamilyDescriptor family)
-      throws IOException {
+  static Set<String> readReferencedNames(
+      Configuration configuration, Path tableDirectory, String family) throws IOException {
+    FileSystem fileSystem = tableDirectory.getFileSystem(configuration);
     Set<Path> seenPaths = new HashSet<>();
     Set<String> names = new HashSet<>();
     for (int index = 0; index < MAX_LISTING_COUNT; index++) {
       int seenCount = seenPaths.size();
       for (Path region : FSUtils.getRegionDirs(fileSystem, tableDirectory)) {
         seenPaths.add(region);
-        for (FileStatus file : listFiles(fileSystem, new Path(region, family.getNameAsString()))) {
+        for (FileStatus file : listFiles(fileSystem, new Path(region, family))) {
           if (StoreFileInfo.isValid(file) && seenPaths.add(file.getPath())) {
-            names.addAll(readReferences(file.getPath()));
+            names.addAll(readReferences(configuration, file.getPath()));
           }
         }
       }
@@ -152,16 +153,10 @@ final class MobFileCleaner {
         "%s had new files in each of %d listings".formatted(tableDirectory, MAX_LISTING_COUNT));
   }
 
-  private Collection<String> readReferences(Path file) throws IOException {
+  private static Collection<String> readReferences(Configuration configuration, Path file)
+      throws IOException {
     try (HFile.Reader reader = StoreFileContent.openReader(configuration, file)) {
-      byte[] references = reader.getHFileInfo().get(HStoreFile.MOB_FILE_REFS);
-      if (references != null) {
-        return MobUtils.deserializeMobFileRefs(references).build().values();
-      }
-      if (!reader.getHFileInfo().containsKey(HStoreFile.BULKLOAD_TASK_KEY)) {
-        throw new IOException("store file %s does not list its MOB files".formatted(file));
-      }
-      return List.of();
+      return listReferences(reader);
     } catch (FileNotFoundException e) {
       if (file.getFileSystem(configuration).exists(file)) {
         // The target of this link or reference has moved.
@@ -172,8 +167,19 @@ final class MobFileCleaner {
     }
   }
 
-  private static List<FileStatus> listFiles(FileSystem fileSystem, Path directory)
-      throws IOException {
+  static Collection<String> listReferences(HFile.Reader reader) throws IOException {
+    byte[] references = reader.getHFileInfo().get(HStoreFile.MOB_FILE_REFS);
+    if (references != null) {
+      return MobUtils.deserializeMobFileRefs(references).build().values();
+    }
+    if (!reader.getHFileInfo().containsKey(HStoreFile.BULKLOAD_TASK_KEY)) {
+      throw new IOException(
+          "store file %s does not list its MOB files".formatted(reader.getPath()));
+    }
+    return List.of();
+  }
+
+  static List<FileStatus> listFiles(FileSystem fileSystem, Path directory) throws IOException {
     FileStatus[] files = CommonFSUtils.listStatus(fileSystem, directory);
     return files == null ? List.of() : List.of(files);
   }

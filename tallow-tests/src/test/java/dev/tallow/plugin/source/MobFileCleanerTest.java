@@ -7,6 +7,7 @@ import com.google.common.collect.Iterables;
 import com.google.common.io.Closer;
 import com.google.common.reflect.Reflection;
 import dev.tallow.tests.plugin.LocalRegions;
+import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.List;
 import org.apache.hadoop.conf.Configuration;
@@ -16,13 +17,16 @@ import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
+import org.apache.hadoop.hbase.client.Get;
 import org.apache.hadoop.hbase.client.Put;
+import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.io.HFileLink;
+import org.apache.hadoop.hbase.mob.MobFileCache;
 import org.apache.hadoop.hbase.mob.MobFileCleanupUtil;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HRegion;
-import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
+import org.apache.hadoop.hbase.regionserver.HRegionFileSystem;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -30,7 +34,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One MOB file, and the store file that refers to it, a day after their flush. */
 class MobFileCleanerTest {
@@ -111,24 +114,21 @@ class MobFileCleanerTest {
     assertThat(listMobFiles()).isEmpty();
   }
 
-  /** A snapshot lists only the valid files, so a clone of a clone loses its MOB values. */
+  /** So the scrub's report of such a table is not false. */
   @Test
-  @ExpectedToFail(
-      value = "HBase takes a link to a MOB file for an empty store file",
-      withExceptions = AssertionError.class)
-  void linkOfACloneIsValidForASnapshot() throws IOException {
-    Path file = listMobFiles().get(0);
-    String link =
-        HFileLink.create(
-            configuration,
-            fileSystem,
-            file.getParent(),
-            MobUtils.getMobRegionInfo(table.getTableName()),
-            file.getName(),
-            /* createBackRef= */ false);
+  @SuppressWarnings("deprecation")
+  void valueIsUnreadableIfItsFileWasDeletedUnderALowerTtl() throws IOException {
+    fileSystem.delete(listMobFiles().get(0), /* recursive= */ false);
+    Path directory = storeFile.getParent().getParent();
+    RegionInfo info = HRegionFileSystem.loadRegionInfoFileContent(fileSystem, directory);
+    HRegion region =
+        new HRegion(directory.getParent(), null, fileSystem, configuration, info, table, null);
+    region.setMobFileCache(new MobFileCache(configuration));
+    region.initialize();
 
-    assertThat(StoreFileInfo.isValid(fileSystem.getFileStatus(new Path(file.getParent(), link))))
-        .isTrue();
+    assertThatThrownBy(() -> region.get(new Get(KEY)))
+        .hasRootCauseInstanceOf(FileNotFoundException.class);
+    region.close();
   }
 
   /** The region may be about to commit the store file. */
