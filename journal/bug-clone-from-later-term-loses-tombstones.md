@@ -7,4 +7,4 @@
 - **Rejected:** a floor from the term's time, which orders all tenants' terms, but would go backwards while one site has the earlier plugin. A table full at each such switchover, which costs a gap.
 - **Cost:** About three round trips to the drained site, and one scan of the purges at the target, while writes are stopped. Term numbers can have holes. A reported id in the upper half of the range cancels the switchover, so that the source cannot use up the numbers.
 - **Test:** `TermNumberTest`, `RoleCases.siteReportsTheSequenceIdsOfADisabledCloneFromALaterTerm`, `PromotionCases.clientsTombstoneStaysLiveAfterAPurgeWithTheIdsOfALaterTerm`.
-- **Open:** `hbase:meta` has a region's id as of its last opening. It misses a snapshot of a later term that was restored into a table which has stayed disabled since.
+- **A table that stays disabled:** the restore of a snapshot removes its regions' ids from `hbase:meta` until they open. For those regions, the master now reads the ids of the store files (`StoredSequenceIds`), for at most 4 s a call. A refusal would also have stopped the switchover after any ordinary restore. The test is `RoleCases.siteReportsTheSequenceIdsOfASnapshotThatWasRestoredIntoADisabledTable`.

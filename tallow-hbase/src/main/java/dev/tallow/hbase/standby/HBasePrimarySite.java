@@ -11,6 +11,7 @@ import dev.tallow.hbase.NamespaceTables;
 import dev.tallow.plugin.NamespaceRole;
 import dev.tallow.plugin.source.RegionRoles;
 import dev.tallow.plugin.source.RoleService;
+import dev.tallow.plugin.source.StoredSequenceIds;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.remote.primary.PrimarySite;
 import java.io.Closeable;
@@ -39,6 +40,7 @@ import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.RegionLocator;
+import org.apache.hadoop.hbase.client.RegionReplicaUtil;
 import org.apache.hadoop.hbase.exceptions.UnknownProtocolException;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.jspecify.annotations.Nullable;
@@ -104,15 +106,25 @@ public final class HBasePrimarySite implements Closeable {
       // A former standby's region passes this id only after its opening.
       long purgedId =
           Long.parseLong(properties.getOrDefault(Fence.PURGED_SEQUENCE_ID_PROPERTY, "0"));
-      return new PrimarySite.StoredBounds(
+      List<HRegionLocation> primaries =
           locations.stream()
               .flatMap(List::stream)
               // A secondary replica of a disabled table can lack a location.
               .filter(Objects::nonNull)
-              .map(HRegionLocation::getSeqNum)
+              .filter(location -> RegionReplicaUtil.isDefaultReplica(location.getRegion()))
+              .toList();
+      return new PrimarySite.StoredBounds(
+          IoFutures.mapAll(primaries, location -> readSequenceId(admin, location)).stream()
               .reduce(purgedId, Math::max),
           Long.parseLong(properties.getOrDefault(Fence.STALE_TIMESTAMP_PROPERTY, "-1")));
     }
+  }
+
+  /** A region has no recorded id if it has not opened since a snapshot was restored into it. */
+  private static long readSequenceId(Admin admin, HRegionLocation location) throws IOException {
+    return location.getSeqNum() == HConstants.NO_SEQNUM
+        ? StoredSequenceIds.readMaximum(admin.coprocessorService(), location.getRegion())
+        : location.getSeqNum();
   }
 
   private List<HRegionLocation> listLocations(TableName table) throws IOException {

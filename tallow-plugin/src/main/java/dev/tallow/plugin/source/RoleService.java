@@ -115,6 +115,7 @@ public record RoleService(CoprocessorRpcChannel channel, String namespace) {
     return List.of(
         RPC.createService(
             request -> RecordCodec.decode(request, input -> handleRequest(master.get(), input))),
+        StoredSequenceIds.createService(master),
         LIST_RPC.createService(
             request -> {
               Set<String> namespaces = MasterRoles.getInstance(master.get()).listNamespaces();

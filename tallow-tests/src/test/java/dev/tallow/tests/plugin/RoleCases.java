@@ -268,6 +268,22 @@ interface RoleCases {
     }
   }
 
+  @Test
+  default void siteReportsTheSequenceIdsOfASnapshotThatWasRestoredIntoADisabledTable()
+      throws Exception {
+    SourceRig rig = getRig();
+    TableName table = rig.createTenant("ids_restored", 1);
+    applyRecord(table, "1:PRIMARY:3:SOURCE:");
+    rig.putValue(table, "first");
+    rig.admin.snapshot("ids_restored", table);
+    rig.admin.disableTable(table);
+    rig.admin.restoreSnapshot("ids_restored", /* takeFailSafeSnapshot= */ false);
+
+    try (HBasePrimarySite site = new HBasePrimarySite(rig.site)) {
+      assertThat(site.readBounds("ids_restored").maxSequenceId() >> 44).isEqualTo(3);
+    }
+  }
+
   /** A call that times out is repeated, as by the coordinator. */
   private static void retryCall(ThrowingRunnable call) {
     await()
