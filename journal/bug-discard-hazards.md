@@ -29,3 +29,13 @@ All were found by reading, and shown on a real region in one process (`DiscardHa
 - **Cause.** A full has one put of each key. The sweep skipped expired puts, so it saw nothing to discard or to log.
 - **Options.** Discarding the older value would delete one that clients may have read for months, and the sweep cannot tell whether the newer put had expired on arrival. A gap would re-baseline a table for one cell.
 - **Fix.** The sweep probes such a column, which logs its remaining versions. Cuts between the expiry and the sweep have the answer that a compaction would have given.
+- **Why the older value still returns.** The files are the same whether the newer put expired a second or a month ago. So a sweep would delete values that clients have read, unless reads waited for it, for as long as the store takes to read. The answer is stock HBase's, and the copies follow it. `putThatExpiresBeforeItsSweepUncoversNoVersion` is expected to fail.
+
+## Markers and other readers
+
+These tests are in `DiscardMarkersTest`.
+
+- **FIFO compaction.** A stored marker had the timestamp of the put that it displaced, so a reader without the plugin missed every put that had overwritten another with a shorter TTL. A flush now takes the next timestamp that the column lacks. A put of another flush can still have it, which is an expected failure. No form avoids that: FIFO deletes a file only if all its timestamps are past, a client may write at any of those, and HBase treats every type of tombstone as one of its timestamp.
+- **The import of a raw export** removes no live put: a stored marker has no scope under another sequence id. A revert's version marker is imported as the version delete that any other reader takes it for.
+- **A bulk load with a version marker** got no gap if its file came from a FIFO store or had a still greater timestamp, and the log took the marker for a tombstone of a repeated put. It is now logged as the discard that the store applies (`RegionCursorTest.loadLogsAVersionMarkerAsADiscard`).
+- **`KEEP_DELETED_CELLS`.** HBase gives neither its tracker nor a filter a tombstone above a scan's time range. Such a scan gives stock HBase's answer, which is an expected failure.

@@ -3,6 +3,7 @@ package dev.tallow.plugin.discard;
 import dev.tallow.plugin.ForwardingScanner;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,8 @@ import org.apache.hadoop.hbase.regionserver.compactions.FIFOCompactionPolicy;
  *
  * <p>In the MemStore, which only the plugin reads, most markers are adjacent to the puts that they
  * remove. A read of a column therefore ends before the markers of its earlier writes. A file needs
- * reserved timestamps, except under FIFO compaction, which would never delete such a file.
+ * reserved timestamps, except under FIFO compaction, which would never delete such a file. There a
+ * marker gets the least timestamp above its puts that the flushed column lacks.
  *
  * <p>A version marker stays at its timestamp. It gets a copy at a reserved one, because the file's
  * greatest timestamp tells the next opening that the store has markers.
@@ -92,17 +94,31 @@ public final class MarkerRelocation extends ForwardingScanner {
             .addAll(DiscardMarkers.listScopes(cell));
       }
     }
+    Set<Long> usedTimestamps = new HashSet<>();
+    if (usesAdjacentTimestamps) {
+      cells.forEach(cell -> usedTimestamps.add(cell.getTimestamp()));
+    }
     scopesBySequenceId.forEach(
-        (sequenceId, scopes) -> cells.add(createMarker(sequenceId, List.copyOf(scopes))));
+        (sequenceId, scopes) ->
+            cells.add(createMarker(sequenceId, List.copyOf(scopes), usedTimestamps)));
     cells.sort(comparator);
     return cells;
   }
 
-  private Cell createMarker(long sequenceId, List<DiscardScope> scopes) {
+  private Cell createMarker(long sequenceId, List<DiscardScope> scopes, Set<Long> usedTimestamps) {
     long timestamp =
         usesAdjacentTimestamps
-            ? DiscardMarkers.computeAdjacentTimestamp(scopes)
+            ? findUnusedTimestamp(DiscardMarkers.computeAdjacentTimestamp(scopes), usedTimestamps)
             : DiscardMarkers.computeReservedTimestamp(scopes, sequenceId);
     return DiscardMarkers.createStoredMarker(column.get(0), timestamp, scopes, sequenceId);
+  }
+
+  /** A reader without the plugin takes a marker for a tombstone of the puts at its timestamp. */
+  private static long findUnusedTimestamp(long minTimestamp, Set<Long> usedTimestamps) {
+    long timestamp = minTimestamp;
+    while (timestamp < DiscardMarkers.MIN_RESERVED_TIMESTAMP && !usedTimestamps.add(timestamp)) {
+      timestamp++;
+    }
+    return timestamp;
   }
 }

@@ -169,6 +169,23 @@ class RegionCursorTest {
         List.of(
             new KeyValue(FAMILY, FAMILY, FAMILY, 1, KeyValue.Type.Delete, value),
             new KeyValue(FAMILY, FAMILY, FAMILY, 1, FAMILY));
+
+    assertThat(listLoggedTypes(cells)).containsExactly(CellType.PUT);
+  }
+
+  /** As an ordinary tombstone, it would mask the put that was repeated after the revert. */
+  @Test
+  void loadLogsAVersionMarkerAsADiscard() throws IOException {
+    byte[] value = DiscardMarkers.encodeVersionScope(1);
+    List<KeyValue> cells =
+        List.of(
+            new KeyValue(FAMILY, FAMILY, FAMILY, 1, KeyValue.Type.Delete, value),
+            new KeyValue(FAMILY, FAMILY, FAMILY, 1, FAMILY));
+
+    assertThat(listLoggedTypes(cells)).containsExactly(CellType.DISCARD_VERSION, CellType.PUT);
+  }
+
+  private List<CellType> listLoggedTypes(List<KeyValue> cells) throws IOException {
     Path file =
         region.bulkLoadHFiles(List.of(writeFile("copy", cells)), true, null).get(FAMILY).get(0);
 
@@ -179,8 +196,11 @@ class RegionCursorTest {
             region.getRegionInfo().getTable(),
             region.getRegionInfo().getEncodedName(),
             List.of("f/" + file.getName()))) {
-      assertThat(load.next().type()).isEqualTo(CellType.PUT);
-      assertThat(load.next()).isNull();
+      List<CellType> types = new ArrayList<>();
+      for (var cell = load.next(); cell != null; cell = load.next()) {
+        types.add(cell.type());
+      }
+      return types;
     }
   }
 

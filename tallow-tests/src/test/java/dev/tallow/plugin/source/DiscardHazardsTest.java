@@ -33,6 +33,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Discards with the kill switch, with family version tombstones, and in copied store files. */
 class DiscardHazardsTest extends LoggedRegionFixture {
@@ -200,6 +201,25 @@ class DiscardHazardsTest extends LoggedRegionFixture {
     log.listCells().stream().skip(earlierCount).forEach(backup::add);
     assertThat(assertRestoreAfterDays(2, backup)).containsExactly("k/k:k/%d=k".formatted(now + 1));
     assertNoLoss();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a sweep does not remove a version that clients have read since an expiry",
+      withExceptions = AssertionError.class)
+  void putThatExpiresBeforeItsSweepUncoversNoVersion() throws IOException {
+    openRegion(1);
+    removeHooks();
+    writePut(KEY, 1, NO_TTL);
+    region.flush(true);
+    writePut(KEY, 2, DAY_MILLIS);
+    region.close();
+    EnvironmentEdgeManager.injectEdge(() -> System.currentTimeMillis() + 2 * DAY_MILLIS);
+    reopenRegion();
+
+    region.compact(true);
+
+    assertThat(LocalFiles.scanCells(region, new Scan())).isEmpty();
   }
 
   private HStoreFile flushOnlyFile() throws IOException {

@@ -17,7 +17,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import org.apache.hadoop.hbase.CellUtil;
+import org.apache.hadoop.hbase.KeepDeletedCells;
 import org.apache.hadoop.hbase.KeyValue;
+import org.apache.hadoop.hbase.KeyValueUtil;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Delete;
 import org.apache.hadoop.hbase.client.Durability;
@@ -174,9 +177,6 @@ class DiscardMarkersTest extends LoggedRegionFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "under FIFO compaction, a stored marker has the timestamp of a live put",
-      withExceptions = AssertionError.class)
   void markerOfAFifoStoreHidesNoLivePutFromAReaderWithoutThePlugin() throws IOException {
     overwritePutUnderFifoCompaction();
     region.flush(true);
@@ -184,6 +184,79 @@ class DiscardMarkersTest extends LoggedRegionFixture {
     removeHooks();
 
     assertThat(LocalFiles.scanCells(region, new Scan())).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under FIFO compaction, a later put can have the timestamp of a stored marker",
+      withExceptions = AssertionError.class)
+  void markerOfAFifoStoreHidesNoLaterPutFromAReaderWithoutThePlugin() throws IOException {
+    overwritePutUnderFifoCompaction();
+    region.flush(true);
+    writePut(KEY, 2, DAY_MILLIS);
+    List<String> expected = LocalFiles.scanCells(region, new Scan());
+
+    removeHooks();
+
+    assertThat(LocalFiles.scanCells(region, new Scan())).isEqualTo(expected);
+  }
+
+  /** HBase's Import writes a row's puts, and then its tombstones with their values. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importOfARawExportRemovesNoLivePut(boolean usesFifo) throws IOException {
+    if (usesFifo) {
+      overwritePutUnderFifoCompaction();
+    } else {
+      openRegion(1);
+      writePut(KEY, 1, NO_TTL);
+      writePut(KEY, 1, DAY_MILLIS);
+    }
+    region.flush(true);
+    var hooks = region.getCoprocessorHost();
+    removeHooks();
+    List<org.apache.hadoop.hbase.Cell> exported = new ArrayList<>();
+    try (RegionScanner scanner = region.getScanner(new Scan().setRaw(true).readAllVersions())) {
+      scanner.next(exported);
+    }
+    region.setCoprocessorHost(hooks);
+    byte[] row = {'z'};
+    Put puts = new Put(row);
+    Delete tombstones = new Delete(row);
+    for (org.apache.hadoop.hbase.Cell cell : exported) {
+      KeyValue copy = KeyValueUtil.copyToNewKeyValue(cell);
+      copy.getBuffer()[copy.getRowOffset()] = row[0];
+      copy.setSequenceId(0);
+      (CellUtil.isDelete(copy) ? tombstones : puts)
+          .getFamilyCellMap()
+          .computeIfAbsent(KEY, family -> new ArrayList<>())
+          .add(copy);
+    }
+    assertThat(tombstones.size()).isOne();
+
+    region.put(puts);
+    region.delete(tombstones);
+
+    assertThat(assertRestoreAfterDays(0, log.listCells())).hasSize(2);
+    region.flush(true);
+    assertThat(assertRestoreAfterDays(0, log.listCells())).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "under KEEP_DELETED_CELLS, HBase passes no tombstone above a scan's time range",
+      withExceptions = AssertionError.class)
+  void discardedPutDisplacesNoLivePutInATimeRange() throws IOException {
+    openRegion(
+        ColumnFamilyDescriptorBuilder.newBuilder(KEY).setKeepDeletedCells(KeepDeletedCells.TRUE));
+    writePut(KEY, 5, NO_TTL);
+    region.flush(true);
+    writePut(KEY, 10, DAY_MILLIS);
+    EnvironmentEdgeManager.injectEdge(() -> System.currentTimeMillis() + 2 * DAY_MILLIS);
+    writePut(KEY, 3, NO_TTL);
+
+    assertThat(LocalFiles.scanCells(region, new Scan().setTimeRange(0, now + 8)))
+        .isEqualTo(LocalFiles.scanCells(region, new Scan()));
   }
 
   @Test
