@@ -27,5 +27,10 @@ between, a region that has reopened shows less than the cut has. The alter is no
 **Not covered.** A dropped family and a change of `KEEP_DELETED_CELLS` still take effect when the reopening begins. After
 a change of master, the final descriptor follows the procedure's end by up to one capture pass.
 
+No descriptor is exact while only some regions have reopened. Dropping the family at the end would give a cut the cells that
+a reopened region no longer shows, and a snapshot in between would lack a family that the log has. Today's cut is the
+source's state with the running alter applied, and every cut before the request has the family. A gap would cost each
+drop a table full. `ReopeningAltersTest` is expected to fail.
+
 **Test.** `MasterJournalIT` blocks a region's close, also across a restart of the master, and requests an alter without
 a reopening. `TableChangeIT.cutKeepsTheVersionsOfARegionThatHasNotReopenedWithALowerLimit` restores such a cut.

@@ -23,7 +23,7 @@ masks, so such a load is a gap in its table as well. So is one into a region tha
 sharing a key. Such a load causes two more flushes, of which the second blocks the region's writes.
 
 **Not covered.** Files that were loaded earlier, or into a region that cannot flush, keep one id until a compaction
-merges them.
+merges them. New ids need unused ones below the load's, which only a flush at the load can reserve.
 
 **Test.** `LoadedFileOrderTest`: three of its four cases failed without the fix, the compaction's with the other value.
 `TableChangeIT.keyInTwoFilesOfOneLoadKeepsItsValueAfterASplit` loads two families and splits the region.
