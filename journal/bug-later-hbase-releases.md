@@ -22,8 +22,9 @@ and repeats the purge while one is stored, which costs one read. A promotion's p
 
 From 2.6.5, a raw scan returns the cells whose own TTL has ended. The applier and a revert take each raw put for a
 stored version. Their scans now carry an attribute, for which the plugin adds `ExpiredCellFilter`. A filter in the client
-would not do, because a revert's scan returns no tags. One difference remains: HBase removes duplicates before it
-filters, so an expired put hides an unexpired one with the same timestamp from such a scan.
+would not do, because a revert's scan returns no tags. HBase removes duplicates before it filters, so an expired put
+would hide an unexpired one with the same timestamp. The filter therefore looks that put up, and returns it in the expired
+one's place. That costs a seek for each expired put, and nothing on 2.6.4, where the filter meets none.
 
 ## Reloaded coprocessors (HBASE-29526)
 
@@ -34,7 +35,8 @@ first instances keep their RPC services, and the new ones get the hooks.
   (`CoprocessorReload.getServerState`), as do the remote master's, whose fence must see the DDL in flight.
 - If the update removes the plugin, the old service kept vouching for a journal without the DDL. `MasterPresence` fails
   the samples and records a loss. It polls every 200 ms, so a master that loses the plugin, runs DDL and dies within that
-  time goes unnoticed.
+  time goes unnoticed. No hook precedes the removal, and HBase notifies its configuration's observers in no fixed order, so
+  an observer would shorten that time and not end it.
 
 ## The version check
 

@@ -14,6 +14,7 @@ public enum PrivateField {
   MASTER_LOCAL_REGION("master.HMaster", "masterRegion"),
   MASTER_REGION_DELEGATE("master.region.MasterRegion", "region"),
   REGION_DURABILITY("regionserver.HRegion", "regionDurability"),
+  REGION_WRITE_COUNT("regionserver.HRegion", "writeRequestsCount"),
   REGION_WRITE_STATE("regionserver.HRegion", "writestate"),
   SNAPSHOT_REGION_DISPATCHED("master.procedure.SnapshotRegionProcedure", "dispatched"),
   SNAPSHOT_REGION_SUCCEEDED("master.procedure.SnapshotRegionProcedure", "succ"),

@@ -52,7 +52,7 @@ abstract class ReadHooks extends VersionLimitObserver {
   public void preScannerOpen(ObserverContext<RegionCoprocessorEnvironment> context, Scan scan)
       throws DoNotRetryIOException, RegionTooBusyException {
     RegionFence.checkRead(region, scan);
-    Hook.runGuarded(() -> ExpiredCellFilter.addIfRequested(scan), cause -> {});
+    Hook.runGuarded(() -> ExpiredCellFilter.addIfRequested(scan, region), cause -> {});
     Hook.runGuarded(() -> hideDiscards(scan), cause -> {});
     completeRecovery();
   }

@@ -31,8 +31,9 @@ import org.apache.hadoop.hbase.wal.WALEdit;
 import org.apache.hadoop.hbase.wal.WALKey;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes through {@code processRowsWithLocks}, which runs none of the hooks of a batch. */
 @SuppressWarnings("deprecation")
@@ -58,8 +59,9 @@ class RowProcessorFenceTest {
     resources.close();
   }
 
-  @Test
-  void fenceOfAPromotionRefusesTheWrite() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fenceOfAPromotionRefusesTheWrite(boolean logsCell) throws IOException {
     new ClusterFlags(configuration).setFence("default@1", true);
     region.close();
     region = HRegion.openHRegion(region, null);
@@ -68,11 +70,12 @@ class RowProcessorFenceTest {
     hooks.postOpen(null);
     LocalRegions.loadObserver(region, hooks);
 
-    assertWriteIsRefused("is fenced");
+    assertWriteIsRefused(logsCell, "is fenced");
   }
 
-  @Test
-  void readOnlyRoleRefusesTheWrite() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void readOnlyRoleRefusesTheWrite(boolean logsCell) throws IOException {
     new RoleStore(configuration)
         .tryAppend("default", RoleStore.Entry.INITIAL, "1:FENCED:1:REMOTE:", true);
     ObserverContext<RegionCoprocessorEnvironment> serverContext =
@@ -90,7 +93,7 @@ class RowProcessorFenceTest {
           }
         });
 
-    assertWriteIsRefused("is read-only at this site");
+    assertWriteIsRefused(logsCell, "is read-only at this site");
   }
 
   /** The environment of a local region has no server, whose configuration locates the role. */
@@ -110,17 +113,17 @@ class RowProcessorFenceTest {
             });
   }
 
-  private void assertWriteIsRefused(String expectedMessage) throws IOException {
-    assertThatThrownBy(() -> region.processRowsWithLocks(createProcessor(), -1, 0, 0))
+  private void assertWriteIsRefused(boolean logsCell, String expectedMessage) throws IOException {
+    assertThatThrownBy(() -> region.processRowsWithLocks(createProcessor(true, logsCell), -1, 0, 0))
         .isInstanceOf(DoNotRetryIOException.class)
         .hasMessageContaining(expectedMessage);
     region.setCoprocessorHost(null);
     assertThat(region.get(new Get(KEY)).isEmpty()).isTrue();
   }
 
-  /** Returns a processor that puts and logs one cell. */
+  /** Returns a processor that may put and log one cell. */
   @SuppressWarnings("unchecked")
-  private static RowProcessor<?, ?> createProcessor() {
+  static RowProcessor<?, ?> createProcessor(boolean putsCell, boolean logsCell) {
     return Reflection.newProxy(
         RowProcessor.class,
         (proxy, method, arguments) ->
@@ -131,8 +134,10 @@ class RowProcessorFenceTest {
               case "useDurability" -> Durability.SYNC_WAL;
               case "process" -> {
                 KeyValue cell = new KeyValue(KEY, KEY, KEY, 1L, KEY);
-                ((List<Mutation>) arguments[2]).add(new Put(KEY).add(cell));
-                yield ((WALEdit) arguments[3]).add(cell);
+                if (putsCell) {
+                  ((List<Mutation>) arguments[2]).add(new Put(KEY).add(cell));
+                }
+                yield logsCell ? ((WALEdit) arguments[3]).add(cell) : null;
               }
               default -> null;
             });

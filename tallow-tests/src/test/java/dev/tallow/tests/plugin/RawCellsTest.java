@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.Closer;
 import dev.tallow.plugin.ExpiredCellFilter;
 import dev.tallow.plugin.ForwardingScanner;
+import dev.tallow.plugin.discard.DiscardMarkers;
 import dev.tallow.plugin.standby.Fence;
 import dev.tallow.plugin.standby.StandbyRegionObserver;
 import java.io.IOException;
@@ -157,6 +158,30 @@ class RawCellsTest {
 
     assertThat(scanTimestamps(tenantScan)).containsExactly(30L, 20L, 10L);
     assertThat(scanTimestamps(tallowScan)).containsExactly(20L, 10L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rawScanOfALaterReleaseReturnsThePutThatAnExpiredOneOverwrote(boolean isDiscarded)
+      throws IOException {
+    byte[] value = {'v'};
+    region.put(new Put(KEY).addColumn(KEY, KEY, 30, value));
+    region.flush(true);
+    Put overwrite = new Put(KEY).addColumn(KEY, KEY, 30, KEY).setTTL(1000);
+    if (isDiscarded) {
+      overwrite.add(
+          new KeyValue(
+              KEY, KEY, KEY, 40, KeyValue.Type.Delete, DiscardMarkers.encodeVersionScope(30)));
+    }
+    region.put(overwrite);
+    loadCoprocessors(List.of(StandbyRegionObserver.class));
+    Scan scan = createRawScan().setAttribute(ExpiredCellFilter.ATTRIBUTE, KEY);
+    region.getCoprocessorHost().preScannerOpen(scan);
+
+    EnvironmentEdgeManager.injectEdge(() -> 1);
+
+    assertThat(LocalFiles.scanCells(region, scan.setTimeRange(0, 31)))
+        .isEqualTo(isDiscarded ? List.of() : List.of("k/k:k/30=v"));
   }
 
   /** Must precede {@link #loadCoprocessors}, because the plugin's write hooks need a master. */
