@@ -114,7 +114,7 @@ public final class EmbeddedAgent implements Closeable {
     Supplier<Settings> settings = host.settings();
     InstantSource clock = host.clock();
     URI spoolUri = settings.get().get(SiteSettings.SPOOL);
-    StorageRequirements.checkSpoolEncryption(settings.get(), site.getConfiguration());
+    StorageRequirements.checkRemoteSpoolEncryption(settings.get(), site.getConfiguration());
     ZooKeeperOwnership membership = resources.register(Agent.joinAgents(site, settings.get()));
     Storage plainStorage =
         Storages.open(ObjectStores.openForAgent(spoolUri, site.getConfiguration()));

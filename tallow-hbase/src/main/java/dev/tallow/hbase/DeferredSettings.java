@@ -14,13 +14,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.apache.hadoop.fs.Path;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.MasterProtos.SetQuotaRequest;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.QuotaProtos;
-import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.slf4j.LoggerFactory;
 
@@ -34,6 +34,9 @@ public final class DeferredSettings {
 
   /** Never in the log; see {@link #includeSpaceLimits}. */
   private static final String SPACE_LIMITS_KEY = Fence.SPACE_LIMITS_PROPERTY;
+
+  /** The size of a placeholder, which stands for a deferred limit so that it can be removed. */
+  private static final long PLACEHOLDER_LIMIT_BYTES = Long.MAX_VALUE;
 
   private DeferredSettings() {}
 
@@ -66,7 +69,7 @@ public final class DeferredSettings {
         && !(AppliedPurge.listTables(admin.getConnection(), namespace).isEmpty()
             && listTablesDisabledByLimit(admin, namespace, spaceLimits).isEmpty())) {
       putValue(remaining, SPACE_LIMITS_KEY, spaceLimits);
-      quotas = filterQuotas(quotas, quota -> !quota.hasSpaceLimit());
+      quotas = mapQuotas(quotas, DeferredSettings::toPlaceholder);
     }
     List<String> warnings = setQuotas(admin, namespace, quotas);
     warnings.forEach(
@@ -123,13 +126,15 @@ public final class DeferredSettings {
         .getLength();
   }
 
-  /** Applies the space limits that {@link #applyQuotas} has left, unless others replaced them. */
+  /**
+   * Applies the space limits that {@link #applyQuotas} has left, unless an operator changed them.
+   */
   public static void applySpaceLimits(Admin admin, String namespace) throws IOException {
-    byte[] limits =
-        removeSpaceLimits(
-            new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration()),
-            QuotasAndGrants.readQuotas(admin, namespace));
-    setQuotas(admin, namespace, limits);
+    Map<String, String> deferring =
+        new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration());
+    byte[] placeholders =
+        filterQuotas(QuotasAndGrants.readQuotas(admin, namespace), DeferredSettings::isPlaceholder);
+    setQuotas(admin, namespace, replacePlaceholders(deferring, placeholders));
     Map<String, String> properties =
         new TreeMap<>(admin.getNamespaceDescriptor(namespace).getConfiguration());
     properties.remove(SPACE_LIMITS_KEY);
@@ -139,24 +144,42 @@ public final class DeferredSettings {
   /** Returns a primary's settings as if its space limits were in effect, for its backups. */
   public static NamespaceSettings includeSpaceLimits(NamespaceSettings primary) throws IOException {
     Map<String, String> remaining = new TreeMap<>(primary.properties());
-    byte[] limits = removeSpaceLimits(remaining, primary.quotas());
-    return new NamespaceSettings(
-        remaining, Bytes.add(primary.quotas(), limits), primary.permissions());
+    byte[] quotas = replacePlaceholders(remaining, primary.quotas());
+    return new NamespaceSettings(remaining, quotas, primary.permissions());
   }
 
-  /** Returns the deferred limits of the namespace and the tables that have none in effect. */
-  private static byte[] removeSpaceLimits(Map<String, String> properties, byte[] currentQuotas)
+  /**
+   * Moves the deferred limits out of {@code properties}, into their placeholders in {@code quotas}.
+   */
+  private static byte[] replacePlaceholders(Map<String, String> properties, byte[] quotas)
       throws IOException {
-    byte[] limits = removeValue(properties, SPACE_LIMITS_KEY, Cell.EMPTY);
-    List<SetQuotaRequest> current = limits.length == 0 ? List.of() : parseQuotas(currentQuotas);
-    return filterQuotas(
-        limits,
-        limit ->
-            current.stream()
-                .noneMatch(
-                    quota ->
-                        quota.hasSpaceLimit()
-                            && quota.getTableName().equals(limit.getTableName())));
+    List<SetQuotaRequest> limits =
+        parseQuotas(removeValue(properties, SPACE_LIMITS_KEY, Cell.EMPTY));
+    return limits.isEmpty()
+        ? quotas
+        : mapQuotas(
+            quotas,
+            quota ->
+                limits.stream()
+                    .filter(
+                        limit ->
+                            isPlaceholder(quota)
+                                && limit.getTableName().equals(quota.getTableName()))
+                    .findAny()
+                    .orElse(quota));
+  }
+
+  private static boolean isPlaceholder(SetQuotaRequest quota) {
+    return quota.getSpaceLimit().getQuota().getSoftLimit() == PLACEHOLDER_LIMIT_BYTES;
+  }
+
+  private static SetQuotaRequest toPlaceholder(SetQuotaRequest quota) {
+    if (!quota.hasSpaceLimit()) {
+      return quota;
+    }
+    SetQuotaRequest.Builder placeholder = quota.toBuilder();
+    placeholder.getSpaceLimitBuilder().getQuotaBuilder().setSoftLimit(PLACEHOLDER_LIMIT_BYTES);
+    return placeholder.build();
   }
 
   private static List<String> setQuotas(Admin admin, String namespace, byte[] quotas)
@@ -169,11 +192,18 @@ public final class DeferredSettings {
 
   private static byte[] filterQuotas(byte[] quotas, Predicate<SetQuotaRequest> selection)
       throws IOException {
+    return encodeQuotas(parseQuotas(quotas).stream().filter(selection).toList());
+  }
+
+  private static byte[] mapQuotas(byte[] quotas, UnaryOperator<SetQuotaRequest> mapper)
+      throws IOException {
+    return encodeQuotas(parseQuotas(quotas).stream().map(mapper).toList());
+  }
+
+  private static byte[] encodeQuotas(List<SetQuotaRequest> quotas) throws IOException {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
-    for (SetQuotaRequest quota : parseQuotas(quotas)) {
-      if (selection.test(quota)) {
-        quota.writeDelimitedTo(output);
-      }
+    for (SetQuotaRequest quota : quotas) {
+      quota.writeDelimitedTo(output);
     }
     return output.toByteArray();
   }

@@ -47,6 +47,13 @@ public record NamespaceRole(Kind kind, long term, String primarySite) {
         matcher.group(3).toLowerCase(Locale.ROOT));
   }
 
+  /** Whether {@code recordText} is a record of the tenant id {@code namespace@incarnation}. */
+  public static boolean hasTenantId(String recordText, String namespace, long incarnation) {
+    Matcher matcher = FORMAT.matcher(recordText);
+    return matcher.matches()
+        && recordText.startsWith(":" + namespace + "@" + incarnation + ":", matcher.end(3));
+  }
+
   /** Returns the id above which a region must open. */
   public long getSequenceIdFloor() {
     return kind == Kind.PRIMARY ? term << SEQUENCE_ID_BITS : 0;

@@ -10,6 +10,7 @@ import dev.tallow.common.link.LinkStatus;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.hbase.SourceRevocations;
+import dev.tallow.hbase.wal.ReadOnlyNamespaces;
 import dev.tallow.operations.access.TokenStore;
 import dev.tallow.operations.access.Tokens;
 import dev.tallow.operations.monitor.AlertSource;
@@ -33,6 +34,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -119,6 +121,13 @@ public final class AgentApi {
       throws IOException {
     if (!context.spool().listTenants().contains(tenant)) {
       throw ApiException.ofUnknownTenant(tenant);
+    }
+    // The source's queue has none of such a tenant's new writes, and the only copy of unsent ones.
+    if (action != TenantChange.Action.RESUME
+        && !ReadOnlyNamespaces.read(context.site().getConfiguration(), Set.of(tenant)).isEmpty()) {
+      throw new RefusedException(
+          "tenant %s runs at the remote site, and 'tallow tenant %s' changes only the source's capture; run 'tallow standby failback %1$s' first, or 'tallow backup start %1$s --full' for a new full"
+              .formatted(tenant, action));
     }
     TenantSpool queue = context.spool().open(tenant);
     SpoolState state = queue.refresh();

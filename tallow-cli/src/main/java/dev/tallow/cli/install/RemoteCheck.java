@@ -136,6 +136,7 @@ public final class RemoteCheck extends SiteCheck {
     URI uri = settings.get(SiteSettings.REPOSITORY);
     ObjectStore store = RepositoryStore.openUnencrypted(settings, site.getConfiguration());
     StorageRequirements.checkRemoteSite(site.getConfiguration());
+    StorageRequirements.checkRemoteSpoolEncryption(settings, site.getConfiguration());
     checkStore(output, uri, StorageRequirements.checkStore(uri, store, site.getConfiguration()));
     Repository repository = new Repository(Storages.open(store), InstantSource.system());
     checkOverrides(output, repository.listTenants().stream().map(TenantId::name).toList());

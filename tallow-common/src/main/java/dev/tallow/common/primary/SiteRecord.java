@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * the role, and tells a server about terms that the repository has lost.
  *
  * <p>Its text is {@code 1:ROLE:TERM:PRIMARY:TENANT:SITE:TERM_ID:BOUNDARY:CAUSE:REVISION:PHASE:TAG}.
- * The plugin needs only the first four fields. The tag authenticates all others with a master key,
+ * The plugin needs only the first five fields. The tag authenticates all others with a master key,
  * which the source does not have, so it can repeat or withhold a record, but not make one.
  */
 public record SiteRecord(

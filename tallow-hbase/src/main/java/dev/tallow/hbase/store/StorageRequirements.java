@@ -5,6 +5,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
 import dev.tallow.common.objectstore.ProbedStore;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.plugin.PluginSettings;
 import java.io.IOException;
 import java.net.URI;
 import org.apache.hadoop.conf.Configuration;
@@ -38,11 +39,28 @@ public final class StorageRequirements {
   /** The spool holds cells without encryption, so it needs HDFS's wherever HBase has any. */
   public static void checkSpoolEncryption(Settings settings, Configuration configuration)
       throws IOException {
+    checkEncryptionZone(
+        settings, SiteSettings.SPOOL.key(), settings.get(SiteSettings.SPOOL), configuration);
+  }
+
+  /** As {@link #checkSpoolEncryption}, for the spool of the tenants that run at the remote site. */
+  public static void checkRemoteSpoolEncryption(Settings settings, Configuration configuration)
+      throws IOException {
+    checkEncryptionZone(
+        settings,
+        "the spool of promoted tenants",
+        PluginSettings.getRemoteSpool(configuration),
+        configuration);
+  }
+
+  private static void checkEncryptionZone(
+      Settings settings, String spoolName, URI spoolUri, Configuration configuration)
+      throws IOException {
     if (settings.get(SiteSettings.ALLOW_PLAINTEXT_SPOOL)) {
       return;
     }
     String root = configuration.get(HConstants.HBASE_DIR);
-    Path spool = new Path(settings.get(SiteSettings.SPOOL));
+    Path spool = new Path(spoolUri);
     boolean hasEncryption =
         configuration.getBoolean(HConstants.ENABLE_WAL_ENCRYPTION, false)
             || isInEncryptionZone(new Path(root), configuration)
@@ -51,8 +69,7 @@ public final class StorageRequirements {
     if (hasEncryption && !isInEncryptionZone(spool, configuration)) {
       throw new ConfigException(
           "HBase's files or WALs are encrypted, but %s is %s, which is in no encryption zone; put it into one, or set %s: true"
-              .formatted(
-                  SiteSettings.SPOOL.key(), spool, SiteSettings.ALLOW_PLAINTEXT_SPOOL.key()));
+              .formatted(spoolName, spool, SiteSettings.ALLOW_PLAINTEXT_SPOOL.key()));
     }
   }
 

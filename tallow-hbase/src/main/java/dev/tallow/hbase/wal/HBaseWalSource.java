@@ -18,6 +18,7 @@ import dev.tallow.plugin.source.ServerRecords;
 import dev.tallow.plugin.source.ServerSample;
 import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.plugin.source.WalOffset;
+import dev.tallow.source.capture.SiteRecords;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.Borrower;
@@ -184,13 +185,12 @@ public final class HBaseWalSource implements WalSource, Closeable {
 
   @Override
   public OptionalLong findIncarnation(String tenant, long namespaceId) throws IOException {
-    OptionalLong recorded = cluster.namespaces().findIncarnation(tenant, namespaceId);
-    return recorded.isPresent() ? recorded : new StandbyRecords(site).findIncarnation(tenant);
+    return cluster.namespaces().findIncarnation(tenant, namespaceId);
   }
 
   @Override
-  public boolean isStandby(String tenant) throws IOException {
-    return new StandbyRecords(site).isStandby(tenant);
+  public SiteRecords getSiteRecords() {
+    return new StandbyRecords(site);
   }
 
   @Override

@@ -37,6 +37,10 @@ public record ReadOnlyNamespaces(Set<String> withRole, Set<String> withFence) {
     return new ReadOnlyNamespaces(withRole, withFence);
   }
 
+  public boolean isEmpty() {
+    return withRole.isEmpty() && withFence.isEmpty();
+  }
+
   /** Returns why the source's plugin must stay, and what lets it go; empty if nothing. */
   public Optional<String> describeObstacle() {
     List<String> causes = new ArrayList<>();

@@ -139,6 +139,19 @@ class StorageRequirementsTest {
     checkEncryption("/spool", true);
   }
 
+  @Test
+  void encryptedWalsOfTheRemoteSiteNeedAnEncryptedSpool() throws IOException {
+    Settings settings = new Settings(Map.of());
+    StorageRequirements.checkRemoteSpoolEncryption(settings, configuration);
+
+    configuration.set("hbase.wal.dir", NAME_NODE + "/zone/wals");
+
+    assertThatThrownBy(
+            () -> StorageRequirements.checkRemoteSpoolEncryption(settings, configuration))
+        .isInstanceOf(ConfigException.class)
+        .hasMessageContaining(NAME_NODE + "/hbase/.tallow/spool");
+  }
+
   private void checkEncryption(String spool, boolean allowsPlaintext) throws IOException {
     StorageRequirements.checkSpoolEncryption(
         new Settings(

@@ -53,6 +53,9 @@ public record RemoteReport(
           tenant,
           (older, newer) ->
               older.controls().isCapturedAtRemote()
+                      || older
+                          .controls()
+                          .replacesLaterId(newer.getId(), newer.controls(), newer.logEnd().time())
                       || (newer.controls().failover() != null && !newer.controls().isActiveBranch())
                   ? older
                   : newer);

@@ -102,6 +102,18 @@ public final class NamespaceDirectories {
     }
   }
 
+  /** Records an incarnation that was dropped or succeeded, and deletes the records of both. */
+  public void restoreIncarnation(String namespace, long directoryId, long incarnation)
+      throws IOException {
+    drops.delete(namespace);
+    recordIncarnation(namespace, directoryId, incarnation);
+    for (String name : tenants.listNames(namespace)) {
+      if (parseIncarnation(name) > incarnation) {
+        tenants.delete(namespace + "/" + name);
+      }
+    }
+  }
+
   /** Returns the greatest incarnation whose drop was shipped, or zero. */
   public long readDroppedIncarnation(String namespace) throws IOException {
     return drops.readNumber(namespace);

@@ -1,6 +1,7 @@
 package dev.tallow.plugin.source;
 
 import java.io.IOException;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
@@ -35,6 +36,11 @@ public final class RoleStore {
 
   public Set<String> listNamespaces() throws IOException {
     return records.listNames(DIRECTORY);
+  }
+
+  /** Returns when each namespace's record last changed, in one listing. */
+  public Map<String, Long> listModificationTimes() throws IOException {
+    return records.listModificationTimes(DIRECTORY);
   }
 
   /** Returns the namespace's record, which is empty if it has none. */

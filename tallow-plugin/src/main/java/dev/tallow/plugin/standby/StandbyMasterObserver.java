@@ -7,6 +7,7 @@ import dev.tallow.plugin.PluginSettings;
 import dev.tallow.plugin.RunningDdl;
 import dev.tallow.plugin.source.MasterRoles;
 import dev.tallow.plugin.source.RoleService;
+import dev.tallow.plugin.source.RoleStore;
 import dev.tallow.plugin.source.SnapshotQuotas;
 import dev.tallow.plugin.source.UnlinkableSnapshot;
 import java.io.IOException;
@@ -330,7 +331,10 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     }
   }
 
-  /** A read-only role overrides the fence of its last promotion. */
+  /**
+   * A read-only role overrides the fence of its last promotion. For the id in its record, that
+   * includes the fence of an adopted namespace, whose incarnation can be the greater one.
+   */
   boolean isTakeover(@Nullable Fence current, NamespaceDescriptor modified) throws IOException {
     Fence proposed = Fence.find(modified);
     if (proposed == null || Fence.findCallerSession() == null) {
@@ -341,6 +345,15 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
         !MasterRoles.getInstance(services).getRole(modified.getName()).admitsClients();
     if (isReadOnly) {
       BlockSync.enableSync(services::getConfiguration);
+    }
+    if (isReadOnly
+        && current != null
+        && current.promoted()
+        && current.incarnation() > proposed.incarnation()) {
+      String recordText = new RoleStore(services.getConfiguration()).readText(modified.getName());
+      return !proposed.promoted()
+          && NamespaceRole.hasTenantId(recordText, modified.getName(), proposed.incarnation())
+          && Fence.isTakeover(null, proposed);
     }
     return Fence.isTakeover(
         isReadOnly && current != null ? current.withoutPromotion() : current, proposed);

@@ -34,6 +34,19 @@ public interface Catalog {
   /** Whether the tenant id was erased, and must not be created again. Up to a second old. */
   boolean isErased(TenantId tenant) throws IOException;
 
+  /** See {@link Controls#replacesLaterId}. False if the catalog of {@code other} is corrupt. */
+  default boolean replacesLaterId(TenantId tenant, TenantId other) throws IOException {
+    if (other.compareTo(tenant) <= 0 || findControls(tenant).primary() == null) {
+      return false;
+    }
+    try {
+      CatalogState state = open(other).getState();
+      return findControls(tenant).replacesLaterId(other, state.controls(), state.logEnd());
+    } catch (CorruptObjectException e) {
+      return false;
+    }
+  }
+
   /** Returns the tenant's cached controls; none if its catalog is corrupt. */
   default Controls findControls(TenantId tenant) throws IOException {
     try {

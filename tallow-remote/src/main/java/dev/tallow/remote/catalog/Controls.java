@@ -99,6 +99,16 @@ public record Controls(
     return primary == null ? Site.REMOTE : primary.getPrimarySite().getOther();
   }
 
+  /**
+   * Whether this id has replaced a later id of its name by a rejoin. The source registered that one
+   * while this id ran at the remote site, and its log ends before this id's term.
+   */
+  public boolean replacesLaterId(TenantId laterId, Controls laterControls, long laterLogEnd) {
+    return primary != null
+        && laterControls.failover == null
+        && primary.getLogBoundary() > Math.max(laterId.incarnation(), laterLogEnd);
+  }
+
   public Controls withPrimary(PrimaryRecord newPrimary) {
     return new Controls(
         hold, failover, divergences, drill, holdVersion, newPrimary, switchover, fencing);

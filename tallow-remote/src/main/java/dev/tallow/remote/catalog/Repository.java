@@ -180,7 +180,9 @@ public final class Repository implements Catalog {
         return Optional.of(tenant);
       }
       // A branch whose catalog is corrupt is still named by its origin's divergence.
-      if (controls.failover() == null && findClosedDivergence(tenant).isEmpty()) {
+      if (controls.failover() == null
+          && findClosedDivergence(tenant).isEmpty()
+          && !replacesLaterId(newest, tenant)) {
         newest = tenant;
       }
     }
@@ -198,7 +200,7 @@ public final class Repository implements Catalog {
       if (!later.name().equals(tenant.name())) {
         break;
       }
-      if (findClosedDivergence(later).isPresent()) {
+      if (findClosedDivergence(later).isPresent() || replacesLaterId(tenant, later)) {
         continue;
       }
       CatalogState state = open(later).getState();

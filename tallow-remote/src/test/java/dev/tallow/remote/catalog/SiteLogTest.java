@@ -9,7 +9,6 @@ import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.Shipment;
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.Operation;
-import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.model.TimedOperation;
@@ -29,7 +28,6 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Which site's log extends a tenant's, and what a switchover waits for. */
 class SiteLogTest extends SiteLogTestBase {
@@ -252,22 +250,34 @@ class SiteLogTest extends SiteLogTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the namespace cannot be dropped",
-      withExceptions = RefusedException.class)
   void defaultRejoinsARebuiltSourceThatGaveItANewId() throws IOException {
     TenantId tenant = new TenantId("default", 1);
     fixture
         .repository
         .open(tenant)
         .commit(update -> TermChanges.forceTerm(update, 0, 1, Site.REMOTE, Term.Cause.PROMOTION));
-    fixture
-        .repository
-        .open(new TenantId("default", fixture.time.get()))
-        .appendSegments(List.of(Segment.ofIdle(0, 10)), 0);
+    TenantId laterId = new TenantId("default", fixture.time.get());
+    fixture.repository.open(laterId).appendSegments(List.of(Segment.ofIdle(0, 10)), 0);
     fixture.repository.refreshTenants();
 
     Rejoins.checkRequest(fixture.repository, tenant);
+    long boundary = fixture.time.addAndGet(1000);
+    fixture
+        .repository
+        .open(tenant)
+        .commit(
+            update -> {
+              update.append(Segment.ofIdle(update.getState().logEnd(), boundary));
+              TermChanges.forceTerm(update, 0, 2, Site.SOURCE, Term.Cause.PROMOTION);
+            });
+
+    assertThat(fixture.repository.findTenant("default")).contains(tenant);
+    assertThat(fixture.repository.hasSuccessor(tenant)).isFalse();
+
+    // A source that goes on sending the later id has not rejoined.
+    fixture.repository.open(laterId).appendSegments(List.of(Segment.ofIdle(10, boundary + 10)), 0);
+    assertThat(fixture.repository.findTenant("default")).contains(laterId);
+    assertThat(fixture.repository.hasSuccessor(tenant)).isTrue();
   }
 
   @Test

@@ -335,6 +335,11 @@ public final class StandbyService implements Closeable {
       if (other.equals(tenant) ? controls.isActiveBranch() : controls.isCapturedAtRemote()) {
         return true;
       }
+      // An older repository can lack the drop of a replaced id.
+      if (context.catalog().replacesLaterId(other, tenant)
+          && !context.catalog().open(tenant).getState().dropped()) {
+        return true;
+      }
     }
     return new Predecessors(context.catalog(), context.storage()).blockStandby(tenant);
   }

@@ -306,8 +306,7 @@ public interface WalSource {
     }
   }
 
-  /** Whether the other site is the primary of {@code tenant}, so that no baseline is taken here. */
-  default boolean isStandby(String tenant) throws IOException {
-    return false;
+  default SiteRecords getSiteRecords() {
+    return SiteRecords.NONE;
   }
 }

@@ -84,7 +84,7 @@ public final class ModeRecord {
     if (tenant != null
         && state.isDiscarding()
         && state.mode().isProtected()
-        && source.isStandby(tenant.name())) {
+        && source.getSiteRecords().isStandby(tenant.name())) {
       queue.admitBaseline();
     }
   }

@@ -225,7 +225,7 @@ public final class Sequencer implements CaptureClock {
     if (queue.getState().tenant() == null || queue.getState().sealedTo() >= limit) {
       cancelJob(tenant);
     }
-    memory.identity.maybeRecordId(queue);
+    memory.identity.reconcileId(queue, listing.siteRecordVersions().get(tenant), limit);
     if (dueByAge) {
       memory.schedule.recordSeal(limit, now, interval);
     }

@@ -2,6 +2,7 @@ package dev.tallow.source.sequence;
 
 import dev.tallow.common.model.Gap;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.Site;
 import dev.tallow.source.capture.CaptureClock;
 import dev.tallow.source.capture.Shards;
 import dev.tallow.source.capture.WalSource;
@@ -27,6 +28,7 @@ final class TenantIdentity {
   private final WalSource source;
   private final Shards shards;
   private final CaptureClock captureClock;
+  private final RejoinedIdentity rejoinedIdentity;
   private @Nullable TenantId recordedTenant;
   private @Nullable Candidate candidate;
 
@@ -49,6 +51,7 @@ final class TenantIdentity {
     this.source = source;
     this.shards = shards;
     this.captureClock = captureClock;
+    this.rejoinedIdentity = new RejoinedIdentity(name, source, shards, captureClock);
   }
 
   /**
@@ -71,9 +74,16 @@ final class TenantIdentity {
             && timeline.findDropTime(sealedTo, Long.MAX_VALUE).isPresent();
     boolean mayExist = listed || !timeline.listSlices().isEmpty();
     // A listing from before the drop was sealed would bring the namespace back.
-    return (droppedLater || (mayExist && source.hasTenant(name)))
-        && queue.refresh().sealedTo() == sealedTo
-        && queue.register(droppedLater ? OptionalLong.empty() : findIncarnation()).tenant() != null;
+    if (!(droppedLater || (mayExist && source.hasTenant(name)))
+        || queue.refresh().sealedTo() != sealedTo) {
+      return false;
+    }
+    if (droppedLater) {
+      queue.register();
+    } else if (!rejoinedIdentity.tryRestoreId(queue)) {
+      queue.register(findIncarnation());
+    }
+    return queue.getState().tenant() != null;
   }
 
   /** Returns the last recorded incarnation, if the queue of {@code state} never had it. */
@@ -151,15 +161,46 @@ final class TenantIdentity {
     OptionalLong namespaceId = source.findNamespaceId(name);
     return namespaceId.isEmpty()
         ? namespaceId
-        : source.findIncarnation(name, namespaceId.getAsLong());
+        : findIncarnation(source, name, namespaceId.getAsLong());
+  }
+
+  /**
+   * Servers fence a rebuilt source for a tenant that has an id, before an applier creates the
+   * namespace. The namespace {@code default} exists at once.
+   */
+  private static OptionalLong findIncarnation(WalSource source, String name, long namespaceId)
+      throws IOException {
+    OptionalLong recorded = source.findIncarnation(name, namespaceId);
+    return recorded.isPresent()
+        ? recorded
+        : source.getSiteRecords().findRecord(name).stream()
+            .filter(
+                record -> record.site() == Site.SOURCE && record.term().primary() == Site.REMOTE)
+            .mapToLong(record -> record.tenant().incarnation())
+            .findAny();
+  }
+
+  /**
+   * Takes the next step of making the id of {@code queue} agree with the site's records.
+   *
+   * @param siteRecordVersion from a recent listing; null if the namespace has never had a record
+   * @param sealableTime no idle range of this process ends after it
+   */
+  void reconcileId(TenantSpool queue, @Nullable Long siteRecordVersion, long sealableTime)
+      throws IOException {
+    if (siteRecordVersion != null) {
+      rejoinedIdentity.maybeEndOtherId(queue, siteRecordVersion, sealableTime);
+    }
+    maybeRecordId(queue);
   }
 
   /** Takes the next step of recording the id of {@code queue}, unless it is recorded. */
-  void maybeRecordId(TenantSpool queue) throws IOException {
+  private void maybeRecordId(TenantSpool queue) throws IOException {
     TenantId tenant = queue.getState().tenant();
     if (tenant != null) {
       verifiedIncarnation = -1;
       lostIdBarrier = null;
+      droppedIncarnation = 0;
     } else {
       maybeRecordShippedDrop(queue.getState());
     }
@@ -183,7 +224,7 @@ final class TenantIdentity {
           && timeline.findDropTime(state.sealedTo(), Long.MAX_VALUE).isEmpty()) {
         long namespaceId = candidate.namespaceId();
         candidate = null;
-        if (source.findIncarnation(name, namespaceId).orElse(0) > tenant.incarnation()) {
+        if (findIncarnation(source, name, namespaceId).orElse(0) > tenant.incarnation()) {
           queue.endTenant(tenant);
         } else {
           source.recordTenantId(tenant, namespaceId);

@@ -130,6 +130,12 @@ final class BufferedQueue implements TenantSpool {
   }
 
   @Override
+  public SpoolState registerAgain(TenantId tenant) throws IOException {
+    queue.registerAgain(tenant);
+    return getState();
+  }
+
+  @Override
   public void registerWithGap(long incarnation, Gap gap, long time, boolean namespaceDropped)
       throws IOException {
     queue.registerWithGap(incarnation, gap, time, namespaceDropped);
@@ -261,8 +267,8 @@ final class BufferedQueue implements TenantSpool {
   }
 
   /**
-   * Only a namespace's newest id has a recorded watermark. An older copy of the spool can bring
-   * back an earlier id, whose queue would refuse every segment after {@link #watermark}.
+   * Only a namespace's last id has a recorded watermark. An older copy of the spool can bring back
+   * an earlier id, whose queue would refuse every segment after {@link #watermark}.
    */
   private void commitUnrecordedWatermark() throws IOException {
     Watermark current = findWatermark();

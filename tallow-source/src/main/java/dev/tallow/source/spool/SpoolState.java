@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param events the most recent events, oldest first
  * @param partEpoch increases before unreferenced parts are deleted. A commit may refer only to
  *     parts stored in the current epoch.
- * @param lastIncarnation of the newest tenant id, which a later one must exceed
+ * @param lastIncarnation of the last tenant id, which a new one must exceed
  * @param openGap set while the log ends with a gap
  * @param backfills of queued and of released net segments, oldest first
  * @param pauseSuspended whether the mode is unprotected, and keeps an earlier pause

@@ -110,6 +110,15 @@ public final class TenantQueue implements TenantSpool {
   }
 
   @Override
+  public SpoolState registerAgain(TenantId tenant) throws IOException {
+    return commit(
+        state ->
+            state.tenant() == null && state.queue().isEmpty()
+                ? Registrations.listChanges(state, tenant, clock.millis())
+                : List.of());
+  }
+
+  @Override
   public void registerWithGap(long incarnation, Gap gap, long time, boolean namespaceDropped)
       throws IOException {
     TenantId tenant = new TenantId(name, incarnation);

@@ -36,6 +36,12 @@ public interface TenantSpool extends PartStore {
   SpoolState register(OptionalLong recordedIncarnation) throws IOException;
 
   /**
+   * Gives the queue the id of a tenant that rejoins this site, although that id has ended here or
+   * has a successor. Does nothing while the queue has an id or any segment.
+   */
+  SpoolState registerAgain(TenantId tenant) throws IOException;
+
+  /**
    * Restores an incarnation that the spool has lost, with {@code gap} up to {@code time}. Does
    * nothing if the queue has an id, or had this or a later one.
    *

@@ -21,7 +21,7 @@ record Watermark(TenantId tenant, long confirmedTo, long sealedTo)
 
   record Document(Map<String, Watermark> watermarks) {}
 
-  /** Keeps one watermark per namespace, that of its newest tenant. */
+  /** Keeps one watermark per namespace, that of the id with the latest log. */
   record Schema() implements FactStore.Schema<String, Watermark> {
     @Override
     public Map<String, Watermark> readDocument(Storage storage, String name) throws IOException {
@@ -41,7 +41,12 @@ record Watermark(TenantId tenant, long confirmedTo, long sealedTo)
 
   Watermark mergeWith(Watermark other) {
     if (!tenant.equals(other.tenant)) {
-      return tenant.incarnation() > other.tenant.incarnation() ? this : other;
+      // The ids of a name share one series of commit times, and a rejoin can bring back an old id.
+      boolean isLater =
+          sealedTo != other.sealedTo
+              ? sealedTo > other.sealedTo
+              : tenant.incarnation() > other.tenant.incarnation();
+      return isLater ? this : other;
     }
     return new Watermark(
         tenant, Math.max(confirmedTo, other.confirmedTo), Math.max(sealedTo, other.sealedTo));

@@ -123,6 +123,18 @@ class BufferedSpoolTest {
   }
 
   @Test
+  void idThatRejoinsReplacesTheWatermarkOfALaterId() throws IOException {
+    TenantId laterId = new TenantId(NAME, tenant.incarnation() + 1);
+    durable.getWatermarks().recordFacts(Map.of(NAME, new Watermark(laterId, 1, 1)));
+    Segment segment = sealSegment(100);
+
+    queue.release(tenant, segment.to());
+    buffered.recordWatermarks();
+
+    assertThat(readDurableState().releasedTo()).isEqualTo(segment.to());
+  }
+
+  @Test
   void overdueSegmentIsQueuedAfterTheConfirmedOne() throws IOException {
     Segment confirmed = sealSegment(100);
     Segment overdue = sealSegment(100);

@@ -176,6 +176,10 @@ final class SwitchoverCase {
     assertThat(fixture.runJson("uninstall", "--dry-run").path("obstacle").asText())
         .contains("[" + TENANT + "] run at the remote site");
     assertThat(fixture.runCommand("uninstall").stderr()).contains("run at the remote site");
+    for (String action : List.of("pause", "rebaseline", "remove")) {
+      assertThat(fixture.runCommand("tenant", action, TENANT).stderr())
+          .contains("runs at the remote site");
+    }
     try (Admin admin = fixture.getConnection(Site.REMOTE).getAdmin()) {
       assertThat(admin.getDescriptor(TableName.valueOf(TENANT, "constant")).isReadOnly()).isTrue();
       assertThatThrownBy(() -> admin.deleteNamespace(TENANT)).hasMessageContaining("drop it there");

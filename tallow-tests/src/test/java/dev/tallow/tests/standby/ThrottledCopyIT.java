@@ -9,11 +9,15 @@ import com.google.common.util.concurrent.MoreExecutors;
 import dev.tallow.common.config.Setting;
 import dev.tallow.common.config.Settings;
 import dev.tallow.common.config.SiteSettings;
+import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.model.CellType;
 import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
+import dev.tallow.common.primary.SiteRecord;
+import dev.tallow.common.primary.SiteRole;
+import dev.tallow.common.primary.Term;
 import dev.tallow.devcluster.ClusterSpec;
 import dev.tallow.devcluster.Site;
 import dev.tallow.hbase.DeferredSettings;
@@ -24,6 +28,7 @@ import dev.tallow.hbase.restore.HBaseRestoreTarget;
 import dev.tallow.hbase.snapshot.HBaseSnapshotSource;
 import dev.tallow.hbase.standby.DeferredSpaceLimits;
 import dev.tallow.hbase.standby.FrozenCopies;
+import dev.tallow.hbase.standby.HBasePrimarySite;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.hbase.standby.RejoinSnapshots;
@@ -35,9 +40,11 @@ import dev.tallow.remote.failover.LostBranches;
 import dev.tallow.remote.restore.RestoreTarget;
 import dev.tallow.remote.standby.StandbyReplica;
 import dev.tallow.tests.harness.ClusterFixture;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -57,6 +64,7 @@ import org.apache.hadoop.hbase.quotas.QuotaSettingsFactory;
 import org.apache.hadoop.hbase.quotas.QuotaTableUtil;
 import org.apache.hadoop.hbase.quotas.SpaceViolationPolicy;
 import org.apache.hadoop.hbase.quotas.ThrottleType;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.MasterProtos.SetQuotaRequest;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -281,7 +289,7 @@ class ThrottledCopyIT {
       replica.promote(null, 1);
       admin.modifyNamespace(NamespaceDescriptor.create(namespace).build());
 
-      assertThat(QuotasAndGrants.readQuotas(admin, namespace)).isEmpty();
+      assertThat(listSpaceLimits(admin, namespace)).containsExactly(Long.MAX_VALUE);
       assertThat(NamespaceSettingsConverter.read(site.getConnection(), namespace))
           .usingRecursiveComparison()
           .isEqualTo(expected);
@@ -294,7 +302,7 @@ class ThrottledCopyIT {
           .until(
               () -> {
                 limits.runOnce(namespace::equals);
-                return QuotasAndGrants.readQuotas(admin, namespace).length > 0;
+                return listSpaceLimits(admin, namespace).contains(100_000L);
               });
       assertThat(admin.isTableEnabled(name)).isTrue();
       assertThat(measureStore(admin, name)).isLessThan(100_000);
@@ -302,6 +310,66 @@ class ThrottledCopyIT {
       assertThat(DeferredSettings.hasSpaceLimits(admin.getNamespaceDescriptor(namespace)))
           .isFalse();
     }
+  }
+
+  @Test
+  void deferredSpaceLimitThatAnOperatorRemovesDoesNotReturn() throws Exception {
+    String namespace = "removed_limit";
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        HBaseStandby standby = new HBaseStandby(site);
+        StandbyReplica replica = standby.claim(new TenantId(namespace, 1), 1);
+        Admin admin = site.getConnection().getAdmin()) {
+      admin.setQuota(
+          QuotaSettingsFactory.limitNamespaceSpace(
+              namespace, 100_000, SpaceViolationPolicy.NO_WRITES));
+      replica.applySettings(NamespaceSettingsConverter.read(site.getConnection(), namespace));
+      AppliedPurge.writeAll(
+          site.getConnection(),
+          TableName.valueOf(namespace, "t"),
+          List.of(new AppliedPurge(KEY, Cell.EMPTY, Cell.EMPTY, 1, 1, 1, 1)));
+      replica.promote(null, 1);
+      assertThat(DeferredSettings.hasSpaceLimits(admin.getNamespaceDescriptor(namespace))).isTrue();
+
+      admin.setQuota(QuotaSettingsFactory.removeNamespaceSpaceLimit(namespace));
+
+      assertThat(NamespaceSettingsConverter.read(site.getConnection(), namespace).quotas())
+          .isEmpty();
+      DeferredSettings.applySpaceLimits(admin, namespace);
+      assertThat(listSpaceLimits(admin, namespace)).isEmpty();
+    }
+  }
+
+  @Test
+  void idOfTheSiteRecordReplacesTheFenceOfALaterAdoptedId() throws Exception {
+    TenantId tenant = new TenantId("adopted", 5);
+    try (HBaseSite site = openSite(SiteSettings.REMOTE_HBASE_CONFIG, "remote");
+        HBaseStandby standby = new HBaseStandby(site)) {
+      try (StandbyReplica adopted = standby.claim(new TenantId(tenant.name(), 9), 1)) {
+        adopted.promote(null, -1);
+      }
+      var remote = dev.tallow.common.primary.Site.REMOTE;
+      Term term = new Term(2, 1, remote.getOther(), 1, Term.Cause.SWITCHOVER);
+      SiteRecord record =
+          new SiteRecord(tenant, remote, SiteRole.STANDBY, term, 1, PrimaryRecord.Phase.ACTIVE);
+      HBasePrimarySite records = standby.getRecords();
+      records.applyRecord(tenant, records.readState(tenant), record.format(MasterKeys.generate()));
+
+      assertThatThrownBy(() -> standby.claim(new TenantId(tenant.name(), 4), 2))
+          .hasStackTraceContaining("is fenced off");
+      standby.claim(tenant, 2).close();
+
+      assertThat(standby.hasApplierFence(tenant.name())).isTrue();
+    }
+  }
+
+  private static List<Long> listSpaceLimits(Admin admin, String namespace) throws IOException {
+    List<Long> limits = new ArrayList<>();
+    var input = new ByteArrayInputStream(QuotasAndGrants.readQuotas(admin, namespace));
+    while (input.available() > 0) {
+      limits.add(
+          SetQuotaRequest.parseDelimitedFrom(input).getSpaceLimit().getQuota().getSoftLimit());
+    }
+    return limits;
   }
 
   private static long measureStore(Admin admin, TableName table) throws IOException {
