@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -28,10 +29,12 @@ public final class FullRecords {
       Pattern.compile("(.+)\\.(table|all)\\.(\\d{1,18})\\.(\\d{1,18})");
 
   private final Map<Key, Entry> entries = new ConcurrentHashMap<>();
-  private final long creationTime;
+
+  /** Since this time, the markers and the remote spool have not gone back unnoticed. */
+  private final AtomicLong continuityTime;
 
   FullRecords(long creationTime) {
-    this.creationTime = creationTime;
+    this.continuityTime = new AtomicLong(creationTime);
   }
 
   /** A table full can overlap a full of every table, so each kind has an entry. */
@@ -104,24 +107,30 @@ public final class FullRecords {
     Entry entry = entries.get(new Key(catalog.getTenant(), full.isTableFull()));
     if (full.cut() == null
         && ((entry != null && entry.contradictsCut(state, full, cut, now))
-            || (state.controls().failover() != null && precedesProcess(full, now)))) {
+            || (state.controls().failover() != null && precedesContinuity(full, now)))) {
       catalog.abortFull(backupId, Backup.State.FAILED, FAILURE_CAUSE);
       throw new RefusedException("full %s failed: %s".formatted(backupId, FAILURE_CAUSE));
     }
   }
 
-  private boolean precedesProcess(Backup full, long now) {
-    return full.started() < creationTime && creationTime <= now;
+  /** The remote HBase's root directory cannot have gone back since its master started. */
+  public void recordMasterStart(long masterStartTime) {
+    continuityTime.accumulateAndGet(masterStartTime, Math::min);
+  }
+
+  private boolean precedesContinuity(Backup full, long now) {
+    long time = continuityTime.get();
+    return full.started() < time && time <= now;
   }
 
   /**
    * Whether the running {@code full} of a promoted copy may have had a cut in lost commits. The
    * markers and the remote spool can go back with the repository, so this includes each full that
-   * is older than this process.
+   * is older than both this process and the remote master.
    */
   public boolean mayHaveCut(TenantId branch, CatalogState state, Backup full, long now) {
     Entry entry = entries.get(new Key(branch, false));
-    return precedesProcess(full, now)
+    return precedesContinuity(full, now)
         || (entry != null && entry.contradictsCut(state, full, Long.MAX_VALUE, now));
   }
 }

@@ -121,6 +121,27 @@ class RepeatedFullTest {
     assertThat(completeBranchFull(copy, server, branch, nextId)).isEqualTo(Backup.State.COMPLETE);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fullOfAPromotedCopyOutlastsItsServerUnlessTheMasterRestartsToo(boolean restartsMaster)
+      throws IOException {
+    TenantId branch = new TenantId("promoted", copy.time.get());
+    String id = startBranchFull(copy, branch);
+    long masterStartTime = copy.time.get() + (restartsMaster ? 1_000 : -1_000);
+    copy.time.addAndGet(60_000);
+    Repository server = new Repository(copy.storage, copy.clock);
+
+    server.getFullRecords().recordMasterStart(masterStartTime);
+    new Branches(server).failRepeatedFulls(branch);
+
+    if (restartsMaster) {
+      assertThat(server.open(branch).refresh().findBackup(id).map(Backup::state))
+          .contains(Backup.State.FAILED);
+    } else {
+      assertThat(completeBranchFull(copy, server, branch, id)).isEqualTo(Backup.State.COMPLETE);
+    }
+  }
+
   private static String startBranchFull(RepositoryFixture fixture, TenantId branch)
       throws IOException {
     Branches branches = new Branches(fixture.repository);

@@ -5,11 +5,13 @@ import dev.tallow.common.model.Failover.Phase;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.work.Ownership;
+import dev.tallow.hbase.standby.HBasePrimarySite;
 import dev.tallow.hbase.standby.HBasePromotedCopies;
 import dev.tallow.hbase.standby.HBaseStandby;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.CopyRecords;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.FullRecords;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.failover.CopyMarker;
@@ -36,6 +38,8 @@ public final class BranchService {
   private final CopyReconciler reconciler;
   private final CopyMarker marker;
   private final FailoverDeadlines deadlines;
+  private final FullRecords fullRecords;
+  private final HBasePrimarySite remoteSite;
 
   private BranchService(ServerContext context, Repository repository, HBaseStandby standby) {
     this.context = context;
@@ -45,6 +49,8 @@ public final class BranchService {
     this.reconciler = new CopyReconciler(repository, copies);
     this.marker = new CopyMarker(repository, copies, context.clock());
     this.deadlines = new FailoverDeadlines(context.clock());
+    this.fullRecords = repository.getFullRecords();
+    this.remoteSite = standby.getRecords();
   }
 
   public static BranchService start(
@@ -79,9 +85,21 @@ public final class BranchService {
     } else if (failover.isActive()
         && reconciler.reconcileCopy(tenant, failover)
         && !failover.getCopy().missing()) {
-      branches.failRepeatedFulls(tenant);
       marker.advanceMarkIfDue(tenant);
+      failRepeatedFulls(tenant);
     }
+  }
+
+  private void failRepeatedFulls(TenantId branch) throws IOException {
+    if (context.catalog().open(branch).getState().listRunningFulls().isEmpty()) {
+      return;
+    }
+    try {
+      fullRecords.recordMasterStart(remoteSite.readState(branch).masterStartTime());
+    } catch (HBasePrimarySite.MissingPluginException expected) {
+      // Without the plugin, the copy is not captured, and its full has no progress to keep.
+    }
+    branches.failRepeatedFulls(branch);
   }
 
   /** Leaves out the branches whose fence is already as it should be and that have no step. */
