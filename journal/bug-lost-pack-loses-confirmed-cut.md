@@ -9,5 +9,5 @@
   - Parity over consecutive packs costs a few percent of the bytes, but leaves the newest confirmed packs unprotected, and a pack cannot be deleted before its group.
   - A copy that is written after the confirmation adds no latency, and has the same window.
 - **Cost.** The log is written three times instead of twice: pack, copy and folded segment. A group commit makes one more write, beside the pack's on HDFS and after it on S3 or a directory. Not measured.
-- **Still open.** A group log's commit or checkpoint holds two copies in one object, so it survives a flipped bit, but not the loss of that object once its writer has died. A second object for each would add another write to every commit, and double the trimming, which is serial and on S3 already takes a sixth of the time (computed). A folded segment has no second copy either.
-- **Tests.** `LostObjectTest`, with two expected failures for the commits. The tests and the simulation that expect a gap now remove the copy first.
+- **Commits and checkpoints** got their [second object later](bug-lost-group-commit-loses-confirmed-cut.md).
+- **Tests.** `LostObjectTest`. The tests and the simulation that expect a gap now remove the copy first.

@@ -6,7 +6,7 @@ None was a wrong restore or an unreported loss.
 
 | case | what happened | the check now |
 | --- | --- | --- |
-| seed 384 | A copy from just before a pack replaced the repository. The late commit was valid in it, and the writer died before it could store the pack again. The fold recorded a `corruption` gap, as for any missing pack. `BoundedRetention` accepted only `repository_loss` after a swap. | Unchanged: this is an open bug, described below. An exemption for that gap was [withdrawn in review](review-checks-format-6.md#the-simulation-with-replaced-stores). |
+| seed 384 | A copy from just before a pack replaced the repository. The late commit was valid in it, and the writer died before it could store the pack again. The fold recorded a `corruption` gap, as for any missing pack. `BoundedRetention` accepted only `repository_loss` after a swap. | Unchanged: this was [a bug](bug-takeover-confirms-frame-without-pack.md). An exemption for that gap was [withdrawn in review](review-checks-format-6.md#the-simulation-with-replaced-stores). |
 | seed 942 | The repository went back, and capture really lost the log that followed. [Both ranges are then a `capture_loss`](bug-older-spool-reports-repository-loss.md), as after a rollback of the source, so the standby kept its newer copy. The simulated operator released it only after both swaps. | It also releases if the scenario loses WALs and the log has a capture loss at the copy's time. Expired or missing log still gets no release. |
 | an earlier id | The standby keeps the copy of an id that the repository lacks until `tallow release`, as the runbook says. The simulated operator did not know that message. | It releases after both swaps, or if the copy's namespace was really dropped. `EarlierCopyScenarioTest` fails without that. |
 
@@ -14,9 +14,5 @@ The checks draw no random number, so they change no run that passed.
 
 ## What was not changed in the product
 
-- **Open bug: seed 384 loses a confirmed frame.** The source still had it, and the next server confirmed it because the closed tail covered it.
-  Avoiding that needs a request for the last pack at every takeover, and a change that takes an append back. The catalog's late commits have the
-  same limit: the loss is a reported gap, and a full follows. It takes a copy made during one group commit, and the death of that writer.
-  No fix was tried. `GroupLogFaultTest.frameThatIsConfirmedAfterARollbackAndATakeoverIsReadable` is expected to fail. CI does not run seed 384.
 - **The release of seed 942** could be spared by trusting the source's released time. An older spool can release the same range, though, and a
   wrong guess deletes the only copy of those writes.

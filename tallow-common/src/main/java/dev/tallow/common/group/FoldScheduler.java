@@ -210,18 +210,18 @@ public final class FoldScheduler {
     // store, either this check fails or the commit lacks the marker.
     long marker = logs.commitMarker(log);
     logs.getPacks().requireStored(log, pack);
-    logs.openLog(log)
-        .commit(
-            state -> {
-              // With the same first pack, none of the packs was deleted while they were read.
-              Tail current = state.tails().get(tailId);
-              return state.marker() == marker
-                      && current != null
-                      && current.closed()
-                      && current.end().equals(tail.end())
-                      && current.firstPack() == tail.firstPack()
-                  ? List.of(new GroupChange.Relocate(pack))
-                  : List.of();
-            });
+    logs.commitChanges(
+        log,
+        state -> {
+          // With the same first pack, none of the packs was deleted while they were read.
+          Tail current = state.tails().get(tailId);
+          return state.marker() == marker
+                  && current != null
+                  && current.closed()
+                  && current.end().equals(tail.end())
+                  && current.firstPack() == tail.firstPack()
+              ? List.of(new GroupChange.Relocate(pack))
+              : List.of();
+        });
   }
 }

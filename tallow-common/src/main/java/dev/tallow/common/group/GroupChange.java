@@ -38,6 +38,9 @@ public sealed interface GroupChange {
 
   record Close(Set<Long> tailIds) implements GroupChange {}
 
+  /** Removes the frames of {@link GroupState#lastAppend}, and closes their tails. */
+  record Revoke() implements GroupChange {}
+
   /** Closes every tail, and refuses new ones. */
   record Seal() implements GroupChange {}
 

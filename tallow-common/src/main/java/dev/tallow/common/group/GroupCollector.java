@@ -88,12 +88,12 @@ public final class GroupCollector {
                 firstPacks.put(tailId, candidate.firstPack());
               }
             });
-    logs.openLog(log)
-        .commit(
-            current ->
-                current.marker() == marker && removedIds.stream().noneMatch(current::isOpen)
-                    ? List.of(new GroupChange.Release(firstPacks, removedIds))
-                    : List.of());
+    logs.commitChanges(
+        log,
+        current ->
+            current.marker() == marker && removedIds.stream().noneMatch(current::isOpen)
+                ? List.of(new GroupChange.Release(firstPacks, removedIds))
+                : List.of());
   }
 
   /**
@@ -198,7 +198,7 @@ public final class GroupCollector {
           Collections.nCopies(
               (int) Math.min(lastPack - sequence + 1, MAX_SKIP_COUNT),
               new GroupChange.Append(null, Map.of(), Map.of(), Map.of(), null));
-      logs.openLog(log).commit(state -> state.sequence() == sequence ? skips : List.of());
+      logs.commitChanges(log, state -> state.sequence() == sequence ? skips : List.of());
     }
   }
 }

@@ -15,6 +15,7 @@ import dev.tallow.common.store.SharedRefresh;
 import dev.tallow.common.store.Storage;
 import dev.tallow.common.store.UnreadableObjectException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.InstantSource;
 import java.util.Collection;
 import java.util.List;
@@ -23,7 +24,9 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,10 +42,13 @@ public final class GroupLogs {
   /** Keeps a log without packs in {@link #listLogs}, also in a store without directories. */
   private static final String ACTIVE_MARKER = "active";
 
+  /** Fences the writer of a log that has counted as lost, in case that log returns. */
+  private static final String LOST_MARKER = "lost";
+
   /**
    * What tenants see of a log that counts as lost. Its objects stay until an operator deletes them.
    */
-  private static final GroupState LOST = new GroupState(0, Map.of(), List.of(), true, 0);
+  private static final GroupState LOST = new GroupState(0, Map.of(), List.of(), true, 0, null);
 
   private static final Logger LOG = LoggerFactory.getLogger(GroupLogs.class);
 
@@ -51,7 +57,9 @@ public final class GroupLogs {
   private final @Nullable KeyRing keys;
   private final PackStore packs;
   private final Random random;
+  private final InstantSource clock;
   private final FailureTimer failures;
+  private final Set<String> lostLogs = ConcurrentHashMap.newKeySet();
   private final Map<String, CommitLog<GroupState, GroupChange>> logs = new ConcurrentHashMap<>();
 
   /** A report or a takeover reads one log for hundreds of tenants at once. */
@@ -102,6 +110,7 @@ public final class GroupLogs {
     this.keys = keys;
     this.packs = new PackStore(unencrypted, cache, storage.documents(), new FailureTimer(clock));
     this.failures = new FailureTimer(clock);
+    this.clock = clock;
     this.random = random;
   }
 
@@ -123,8 +132,8 @@ public final class GroupLogs {
       // If the commits vanish after that read, a first commit would make an empty log of them.
       boolean wasEmpty = stored.equals(GroupState.EMPTY);
       GroupState sealed =
-          openLog(log)
-              .commit(
+          commitChanges(
+                  log,
                   state ->
                       state.sealed() || (state.equals(GroupState.EMPTY) && !wasEmpty)
                           ? List.of()
@@ -177,7 +186,71 @@ public final class GroupLogs {
     return logs.computeIfAbsent(
         log,
         name ->
-            storage.logs().open(DIRECTORY + "/" + name, new GroupMachine(() -> hasPacks(name))));
+            storage.logs().open(DIRECTORY + "/" + name, new GroupMachine(new PackEvidence(name))));
+  }
+
+  private final class PackEvidence implements GroupMachine.CommitEvidence {
+    private final String log;
+
+    PackEvidence(String log) {
+      this.log = log;
+    }
+
+    @Override
+    public boolean isStored() throws IOException {
+      return hasPacks(log);
+    }
+
+    @Override
+    public boolean isPackMissing(Pack pack) throws IOException {
+      return GroupLogs.this.isPackMissing(log, pack);
+    }
+  }
+
+  /** Without the log's marker, its whole directory is missing, and may return. */
+  private boolean isPackMissing(String log, Pack pack) throws IOException {
+    for (String name : pack.listNames()) {
+      if (packs.hasObject(log, name)) {
+        return false;
+      }
+    }
+    return packs.hasObject(log, ACTIVE_MARKER);
+  }
+
+  /**
+   * Whether {@code state}, the cached one, ends with frames that were never confirmed and cannot be
+   * read: their commit arrived after a rollback. A writer copies a commit only after it has found
+   * the pack again, and confirms frames only after that copy.
+   */
+  boolean needsRevocation(String log, GroupState state) throws IOException {
+    GroupState.LastAppend append = state.lastAppend();
+    return append != null && !openLog(log).isHeadCopied() && isPackMissing(log, append.pack());
+  }
+
+  /** Commits any change but a writer's frames, after a revocation if {@link #needsRevocation}. */
+  CommitLog.Versioned<GroupState> commitChanges(
+      String log, Function<GroupState, List<GroupChange>> decision) throws IOException {
+    AtomicBoolean isRevoking = new AtomicBoolean();
+    Function<GroupState, List<GroupChange>> checkedDecision =
+        state -> {
+          try {
+            isRevoking.set(needsRevocation(log, state));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+          return isRevoking.get() ? List.of(new GroupChange.Revoke()) : decision.apply(state);
+        };
+    try {
+      while (true) {
+        CommitLog.Versioned<GroupState> result = openLog(log).commit(checkedDecision);
+        if (!isRevoking.get()) {
+          return result;
+        }
+        LOG.warn("revoked the unconfirmed last frames of group log {}: their pack is missing", log);
+      }
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   GroupState refreshState(String log) throws IOException {
@@ -201,21 +274,19 @@ public final class GroupLogs {
     return readUnlessLost(
         log,
         () ->
-            openLog(log)
-                .commit(
-                    state -> {
-                      Set<Long> openIds =
-                          tailIds.stream()
-                              .filter(state::isOpen)
-                              .collect(Collectors.toCollection(TreeSet::new));
-                      // The first attempt may only have had an outdated cache.
-                      if (!openIds.isEmpty() && attemptCount.incrementAndGet() > 1) {
-                        CloseRequests.publishRequest(storage.notifications(), log, openIds);
-                      }
-                      return openIds.isEmpty()
-                          ? List.of()
-                          : List.of(new GroupChange.Close(openIds));
-                    }));
+            commitChanges(
+                log,
+                state -> {
+                  Set<Long> openIds =
+                      tailIds.stream()
+                          .filter(state::isOpen)
+                          .collect(Collectors.toCollection(TreeSet::new));
+                  // The first attempt may only have had an outdated cache.
+                  if (!openIds.isEmpty() && attemptCount.incrementAndGet() > 1) {
+                    CloseRequests.publishRequest(storage.notifications(), log, openIds);
+                  }
+                  return openIds.isEmpty() ? List.of() : List.of(new GroupChange.Close(openIds));
+                }));
   }
 
   @FunctionalInterface
@@ -225,20 +296,42 @@ public final class GroupLogs {
 
   /**
    * A log that stays unreadable counts as sealed and empty, so that its tenants continue. A writer
-   * that could still commit to it would have replaced the damage with a checkpoint by then.
+   * that could still commit to it would have replaced the damage with a checkpoint by then, unless
+   * it is paused. A read must therefore fail after the marker exists: either that writer finds the
+   * marker after its next commit, or this read finds the log.
    */
   private GroupState readUnlessLost(String log, StateReader reader) throws IOException {
     try {
       GroupState state = requirePresent(log, reader.readState().state());
       failures.reset(log);
+      lostLogs.remove(log);
       return state;
     } catch (CorruptObjectException | UnreadableObjectException e) {
-      if (!failures.recordFailure(log)) {
+      if (lostLogs.contains(log)) {
+        LOG.warn("the unfolded frames of group log {} count as lost: {}", log, e.toString());
+        return LOST;
+      }
+      if (failures.recordFailure(log)) {
+        markLost(log);
+      } else if (!isMarkedLost(log)) {
         throw e;
       }
-      LOG.warn("the unfolded frames of group log {} count as lost: {}", log, e.toString());
-      return LOST;
+      lostLogs.add(log);
+      return readUnlessLost(log, reader);
     }
+  }
+
+  /** A repository that refuses the marker accepts no frames either, and must stay readable. */
+  private void markLost(String log) {
+    try {
+      unencrypted.create(PackStore.getDirectory(log) + "/" + LOST_MARKER, Cell.EMPTY);
+    } catch (IOException e) {
+      LOG.warn("cannot mark group log {} as lost: {}", log, e.toString());
+    }
+  }
+
+  boolean isMarkedLost(String log) throws IOException {
+    return packs.hasObject(log, LOST_MARKER);
   }
 
   /** A log's marker precedes its first commit, and that precedes its first pack. */
@@ -271,12 +364,12 @@ public final class GroupLogs {
    */
   long commitMarker(String log) throws IOException {
     long marker = drawId();
-    openLog(log)
-        .commit(
-            state ->
-                state.equals(GroupState.EMPTY)
-                    ? List.of()
-                    : List.of(new GroupChange.SetMarker(marker)));
+    commitChanges(
+        log,
+        state ->
+            state.equals(GroupState.EMPTY)
+                ? List.of()
+                : List.of(new GroupChange.SetMarker(marker)));
     return marker;
   }
 
@@ -302,6 +395,10 @@ public final class GroupLogs {
   /** Returns a random number of at most 18 digits. */
   long drawId() {
     return random.nextLong() >>> 5;
+  }
+
+  InstantSource getClock() {
+    return clock;
   }
 
   Storage getStorage() {

@@ -2,6 +2,7 @@ package dev.tallow.common.group;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * absent -> open     Open, unless the log is sealed
  * open   -> open     Append, SetStandbySteps, Release
- * open   -> closed   Close, Seal
+ * open   -> closed   Close, Seal, Revoke
  * closed -> closed   Release, Relocate
  * closed -> absent   Release
  * </pre>
@@ -32,10 +33,16 @@ import org.jspecify.annotations.Nullable;
 final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChange> {
   private final CommitEvidence evidence;
 
-  /** Reads whether objects outside the log show that it has had a commit. */
+  /** Reads the objects outside the log. */
   @FunctionalInterface
   interface CommitEvidence {
+    /** Whether they show that the log has had a commit. */
     boolean isStored() throws IOException;
+
+    /** Whether neither {@code pack} nor its copy is among them. */
+    default boolean isPackMissing(Pack pack) throws IOException {
+      return false;
+    }
   }
 
   GroupMachine(CommitEvidence evidence) {
@@ -45,6 +52,16 @@ final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChan
   @Override
   public boolean hasCommitted() throws IOException {
     return evidence.isStored();
+  }
+
+  @Override
+  public boolean isEveryObjectCopied(GroupState state) {
+    return !state.isFinished();
+  }
+
+  @Override
+  public boolean hasObjectsOfLastChange(GroupState state) throws IOException {
+    return state.lastAppend() == null || !evidence.isPackMissing(state.lastAppend().pack());
   }
 
   @Override
@@ -80,17 +97,26 @@ final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChan
     List<Pack> packs = state.packs();
     boolean sealed = state.sealed();
     long marker = state.marker();
+    GroupState.LastAppend lastAppend = null;
     if (change instanceof GroupChange.Open open) {
       open.starts().forEach((id, start) -> tails.put(id, openTail(state, id, start)));
     } else if (change instanceof GroupChange.Append append) {
       appendFrames(state, append, tails);
       packs = addPack(state, append.pack());
+      if (append.pack() != null) {
+        Map<Long, Tail> previous = Maps.filterKeys(state.tails(), append.ends()::containsKey);
+        lastAppend = new GroupState.LastAppend(append.pack(), new TreeMap<>(previous));
+      }
       sequence = Objects.requireNonNullElse(append.nextSequence(), sequence + 1);
       checkState(sequence >= state.sequence(), "nextSequence=%s is in the past", sequence);
     } else if (change instanceof GroupChange.SetStandbySteps set) {
       set.steps()
           .forEach(
               (id, step) -> tails.put(id, requireTail(state, id, false).withStandbyStep(step)));
+      lastAppend = state.lastAppend();
+    } else if (change instanceof GroupChange.Revoke) {
+      revokeFrames(state, tails);
+      packs = retainNeededPacks(packs, tails);
     } else if (change instanceof GroupChange.Close close) {
       close.tailIds().forEach(id -> tails.put(id, requireTail(state, id, false).withClosed()));
     } else if (change instanceof GroupChange.Seal) {
@@ -108,7 +134,18 @@ final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChan
     } else if (change instanceof GroupChange.SetMarker set) {
       marker = set.marker();
     }
-    return new GroupState(sequence, tails, packs, sealed, marker);
+    return new GroupState(sequence, tails, packs, sealed, marker, lastAppend);
+  }
+
+  private static void revokeFrames(GroupState state, Map<Long, Tail> tails) {
+    Objects.requireNonNull(state.lastAppend(), "the last change has added no pack")
+        .previousTails()
+        .forEach(
+            (id, previous) -> {
+              byte[] step = requireTail(state, id, false).standbyStep();
+              tails.put(
+                  id, (step == null ? previous : previous.withStandbyStep(step)).withClosed());
+            });
   }
 
   private static Tail openTail(GroupState state, long id, GroupChange.Start start) {

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The state of a group log. Its size grows with the tenants and the unfolded packs, and not with
@@ -17,10 +18,19 @@ import java.util.stream.Collectors;
  * @param packs the shared packs that a tail needs, in order of their numbers
  * @param sealed whether all tails are closed and none may open
  * @param marker see {@link GroupChange.SetMarker}
+ * @param lastAppend null unless the last change, apart from standbys' steps, has added a pack
  */
 public record GroupState(
-    long sequence, Map<Long, Tail> tails, List<Pack> packs, boolean sealed, long marker) {
-  static final GroupState EMPTY = new GroupState(0, Map.of(), List.of(), false, 0);
+    long sequence,
+    Map<Long, Tail> tails,
+    List<Pack> packs,
+    boolean sealed,
+    long marker,
+    @Nullable LastAppend lastAppend) {
+  static final GroupState EMPTY = new GroupState(0, Map.of(), List.of(), false, 0, null);
+
+  /** What {@link GroupChange.Revoke} needs: the tails with a frame in {@code pack}, without it. */
+  public record LastAppend(Pack pack, Map<Long, Tail> previousTails) {}
 
   boolean isOpen(long tailId) {
     Tail tail = tails.get(tailId);

@@ -6,8 +6,10 @@ import dev.tallow.common.format.LogFrame;
 import dev.tallow.common.group.GroupBatch.FrameRequest;
 import dev.tallow.common.group.GroupBatch.StepRequest;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.store.CommitLog.Versioned;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.OverlappingStore;
+import dev.tallow.common.store.UnknownOutcomeException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +19,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -25,8 +28,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,11 +41,8 @@ public final class GroupWriter {
   /** Frames beyond this size wait for the next commit, in which they come first. */
   private static final int MAX_PACK_BYTES = 64 << 20;
 
-  /**
-   * The commit of a smaller pack is staged while that is written, which makes other commits wait. A
-   * larger pack is awaited first.
-   */
-  private static final int MAX_OVERLAPPED_PACK_BYTES = 8 << 20;
+  /** Far below the time after which an unreadable log counts as lost. */
+  private static final long FENCE_CHECK_INTERVAL_MILLIS = FailureTimer.MAX_STEP.toMillis();
 
   private final GroupLogs logs;
   private final String log;
@@ -57,6 +55,7 @@ public final class GroupWriter {
   private volatile boolean closed;
   private volatile boolean opened;
   private volatile boolean corrupt;
+  private volatile long fenceCheckTime;
 
   /** The batches between their start and their answers. Guarded by this writer. */
   private final Set<GroupBatch> runningBatches = new HashSet<>();
@@ -67,14 +66,17 @@ public final class GroupWriter {
   /** Guarded by this writer. */
   private long nextPackNumber;
 
-  /** Held from a commit until its listener has returned. Fair, for {@link #awaitRunningCommit}. */
-  private final Lock commitLock = new ReentrantLock(true);
+  /** Held from a commit until its listener has returned. */
+  private final CommitLock commitLock = new CommitLock();
 
   /**
    * The last pack, from its commit until it is known to be in the store that has that commit.
    * Guarded by {@link #commitLock}.
    */
   private PackBuilder.@Nullable Built uncheckedPack;
+
+  /** Whether {@link #uncheckedPack} was found missing. Guarded by {@link #commitLock}. */
+  private boolean isPackMissing;
 
   /** A tail that its tenant's catalog is known to have referred to. */
   record AttachedTail(long id, FrameEncryption cipher) {}
@@ -88,6 +90,7 @@ public final class GroupWriter {
   public GroupWriter(GroupLogs logs, String process, Executor packExecutor) {
     this.packExecutor = packExecutor;
     this.logs = logs;
+    this.fenceCheckTime = logs.getClock().millis();
     this.log = logs.createLogName(process);
     this.closeRequests = logs.subscribeToCloseRequests(log);
   }
@@ -113,25 +116,35 @@ public final class GroupWriter {
       logs.markActive(log);
     }
     GroupState state =
-        commitChanges(null, stored -> isFenced(stored) ? List.of() : decision.apply(stored));
+        commitChanges(stored -> isFenced(stored) ? List.of() : decision.apply(stored));
     opened = true;
     return state;
   }
 
-  /** The commit takes effect only after {@code packWrite}. */
-  private GroupState commitChanges(
-      PackStore.@Nullable PackWrite packWrite, Function<GroupState, List<GroupChange>> decision)
+  private GroupState commitChanges(Function<GroupState, List<GroupChange>> decision)
       throws IOException {
     try {
-      if (packWrite == null) {
-        return logs.openLog(log).commit(decision).state();
-      }
-      OverlappingStore.Prerequisite prerequisite =
-          () -> {
-            packWrite.await();
-            uncheckedPack = packWrite.built();
-          };
-      return logs.openLog(log).commitAfter(prerequisite, decision).state();
+      return logs.commitChanges(log, decision).state();
+    } catch (CorruptObjectException e) {
+      corrupt = true;
+      throw e;
+    }
+  }
+
+  /** The commit takes effect only after the write of the batch's pack, and has no copy yet. */
+  private Versioned<GroupState> appendBatch(GroupBatch batch) throws IOException {
+    PackStore.PackWrite write = batch.getPackWrite();
+    long nextSequence = computeNextSequence(batch);
+    OverlappingStore.Prerequisite prerequisite =
+        () -> {
+          if (write != null) {
+            commitLock.awaitPack(write);
+            uncheckedPack = write.built();
+          }
+        };
+    try {
+      return logs.openLog(log)
+          .commitAfter(prerequisite, state -> batch.buildChanges(state, nextSequence));
     } catch (CorruptObjectException e) {
       corrupt = true;
       throw e;
@@ -325,8 +338,7 @@ public final class GroupWriter {
 
   /** Returns once the listeners have the frames of every commit that was visible before. */
   public void awaitRunningCommit() {
-    commitLock.lock();
-    commitLock.unlock();
+    commitLock.awaitHolder();
   }
 
   private List<FrameRequest> listSelectableFrames() {
@@ -352,26 +364,56 @@ public final class GroupWriter {
     return waiting;
   }
 
+  /** Returns a state whose frames may be confirmed. */
   private GroupState commitBatch(GroupBatch batch, FrameListener listener) throws IOException {
-    PackStore.PackWrite write = batch.getPackWrite();
-    if (write != null
-        && (write.isDone() || write.built().content().length > MAX_OVERLAPPED_PACK_BYTES)) {
-      write.await();
+    Versioned<GroupState> committed;
+    try {
+      committed = publishBatch(batch, listener);
+    } catch (UnknownOutcomeException e) {
+      if (!(e.getCause() instanceof CommitLock.PreemptedException)) {
+        throw e;
+      }
+      Objects.requireNonNull(batch.getPackWrite()).await();
+      committed = publishBatch(batch, listener);
     }
-    commitLock.lock();
+    if (!committed.state().isFinished()) {
+      logs.openLog(log).copyCommits(committed.version());
+    }
+    return isMarkedLost() ? GroupState.EMPTY : committed.state();
+  }
+
+  /** Whether tenants may have left the log while it was unreadable, without closing their tails. */
+  private boolean isMarkedLost() throws IOException {
+    long now = logs.getClock().millis();
+    if (Math.abs(now - fenceCheckTime) < FENCE_CHECK_INTERVAL_MILLIS) {
+      return false;
+    }
+    if (logs.isMarkedLost(log)) {
+      corrupt = true;
+      return true;
+    }
+    fenceCheckTime = now;
+    return false;
+  }
+
+  private Versioned<GroupState> publishBatch(GroupBatch batch, FrameListener listener)
+      throws IOException {
+    PackStore.PackWrite write = batch.getPackWrite();
+    commitLock.acquire(write);
     try {
       checkPack();
       closeRequestedTails();
-      long nextSequence = computeNextSequence(batch);
-      GroupState committed = commitChanges(write, state -> batch.buildChanges(state, nextSequence));
-      if (write != null && !committed.packs().contains(write.built().pack())) {
+      Versioned<GroupState> committed = appendBatch(batch);
+      if (write != null && !committed.state().packs().contains(write.built().pack())) {
         uncheckedPack = null;
       }
-      checkPack();
+      if (checkPack()) {
+        committed = logs.openLog(log).getCached();
+      }
       Map<TenantId, LogFrame> appended = new TreeMap<>();
       for (FrameRequest request : batch.frames) {
         batch
-            .findAppendedFrame(committed, request)
+            .findAppendedFrame(committed.state(), request)
             .ifPresent(frame -> appended.put(request.tenant(), frame));
       }
       if (!appended.isEmpty()) {
@@ -379,7 +421,7 @@ public final class GroupWriter {
       }
       return committed;
     } finally {
-      commitLock.unlock();
+      commitLock.release();
     }
   }
 
@@ -387,7 +429,6 @@ public final class GroupWriter {
     Set<Long> requestedIds = closeRequests.drainTailIds();
     if (!requestedIds.isEmpty()) {
       commitChanges(
-          null,
           state -> {
             Set<Long> openIds = new TreeSet<>(Sets.filter(requestedIds, state::isOpen));
             return openIds.isEmpty() ? List.of() : List.of(new GroupChange.Close(openIds));
@@ -397,12 +438,21 @@ public final class GroupWriter {
 
   /**
    * If an older copy replaces the store between a pack and its commit, the commit can be valid in
-   * that copy. No frame is confirmed before its pack is there too.
+   * that copy. No frame is confirmed before its pack is there too. Returns whether the pack was
+   * stored again. The commit that then follows excludes a later {@link GroupChange.Revoke}.
    */
-  private void checkPack() throws IOException {
-    if (uncheckedPack != null) {
-      logs.getPacks().restorePack(log, uncheckedPack);
-      uncheckedPack = null;
+  private boolean checkPack() throws IOException {
+    if (uncheckedPack == null) {
+      return false;
     }
+    isPackMissing |= !logs.getPacks().hasObject(log, uncheckedPack.pack().formatName());
+    boolean wasMissing = isPackMissing;
+    if (wasMissing) {
+      logs.getPacks().restorePack(log, uncheckedPack);
+      logs.commitMarker(log);
+    }
+    isPackMissing = false;
+    uncheckedPack = null;
+    return wasMissing;
   }
 }

@@ -105,14 +105,20 @@ final class PackStore {
     store.readUpTo(getName(log, pack), 0, 0);
   }
 
-  /** Stores the pack again if the store lacks it. */
-  void restorePack(String log, PackBuilder.Built built) throws IOException {
+  /** Whether the site's store has an object {@code name} among the packs of {@code log}. */
+  boolean hasObject(String log, String name) throws IOException {
     try {
-      requireStored(log, built.pack());
+      store.readUpTo(getDirectory(log) + "/" + name, 0, 0);
+      return true;
     } catch (FileNotFoundException e) {
-      LOG.warn("{} disappeared before its commit; storing it again", getName(log, built.pack()));
-      store.create(getName(log, built.pack()), built.content());
+      return false;
     }
+  }
+
+  void restorePack(String log, PackBuilder.Built built) throws IOException {
+    LOG.warn("{} disappeared before its commit; storing it again", getName(log, built.pack()));
+    store.create(getCopyName(log, built.pack()), built.content());
+    store.create(getName(log, built.pack()), built.content());
   }
 
   /** Copies {@code packs} of another process into the cache, with one request each. */

@@ -111,6 +111,9 @@ public final class TailFolder {
       // tail.
       state = logs.refreshState(attachment.log());
     }
+    if (logs.needsRevocation(attachment.log(), state)) {
+      state = logs.commitChanges(attachment.log(), current -> List.of()).state();
+    }
     if (state.isOpen(attachment.tailId())
         && (hasSuccessor || state.findTail(attachment).isEmpty())) {
       // The group log has gone back. Its writer must not extend a tail that the catalog leaves.

@@ -155,7 +155,8 @@ record TailScan(List<LogFrame> frames, List<Loss> losses, TailPosition end, bool
 
   /**
    * Whether the losses are real. Otherwise the packs were released or relocated during the scan,
-   * and were then deleted; both raise {@link Tail#firstPack} before the deletion.
+   * and were then deleted; both raise {@link Tail#firstPack} before the deletion. Or the last frame
+   * was revoked.
    */
   boolean areLossesConfirmed(GroupLogs logs, Attachment attachment, Tail scanned)
       throws IOException {
@@ -163,6 +164,7 @@ record TailScan(List<LogFrame> frames, List<Loss> losses, TailPosition end, bool
         || logs.refreshState(attachment.log())
             .findTail(attachment)
             .filter(tail -> tail.firstPack() == scanned.firstPack())
+            .filter(tail -> tail.lastPack() >= scanned.lastPack())
             .isPresent();
   }
 }

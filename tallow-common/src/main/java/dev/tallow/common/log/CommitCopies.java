@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
  * Keeps a second object with a log's newest commit, and recreates that commit from it. No successor
  * refers to that commit, so its loss would leave a valid, older log.
  */
-record CommitCopies<S, C>(ObjectStore store, LogFiles<S, C> files, String directory) {
+record CommitCopies<S, C>(ObjectStore store, LogFiles<S, C> files) {
   private static final Logger LOG = LoggerFactory.getLogger(CommitCopies.class);
 
   /**
@@ -53,6 +53,6 @@ record CommitCopies<S, C>(ObjectStore store, LogFiles<S, C> files, String direct
   }
 
   private String getCopyName(long version) {
-    return LogListing.formatName(directory, version, LogListing.COPY);
+    return files.getCommitCopyName(version);
   }
 }

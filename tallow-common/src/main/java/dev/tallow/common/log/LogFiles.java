@@ -6,7 +6,9 @@ import dev.tallow.common.log.ObjectCommitLog.Checkpoint;
 import dev.tallow.common.log.ObjectCommitLog.Commit;
 import dev.tallow.common.store.CommitLog.StateMachine;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.UnreadableObjectException;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.util.Optional;
@@ -16,6 +18,7 @@ final class LogFiles<S, C> {
   private final ObjectStore store;
   private final CborDocumentFormat documents;
   private final String directory;
+  private final StateMachine<S, C> machine;
   private final JavaType commitType;
   private final JavaType checkpointType;
 
@@ -27,8 +30,13 @@ final class LogFiles<S, C> {
     this.store = store;
     this.documents = documents;
     this.directory = directory;
+    this.machine = machine;
     this.commitType = documents.getGenericType(Commit.class, machine.getChangeType());
     this.checkpointType = documents.getGenericType(Checkpoint.class, machine.getStateType());
+  }
+
+  LogListing readListing() throws IOException {
+    return LogListing.read(store, directory);
   }
 
   String getCommitName(long version) {
@@ -37,6 +45,36 @@ final class LogFiles<S, C> {
 
   String getCheckpointName(long version) {
     return LogListing.formatName(directory, version, LogListing.CHECKPOINT);
+  }
+
+  String getCommitCopyName(long version) {
+    return LogListing.formatName(directory, version, LogListing.COPY);
+  }
+
+  String getCheckpointCopyName(long version) {
+    return LogListing.formatName(directory, version, LogListing.CHECKPOINT_COPY);
+  }
+
+  /** Whether the log has {@link StateMachine#isEveryObjectCopied}. */
+  boolean hasCopies() {
+    return machine.isEveryObjectCopied(machine.getInitialState());
+  }
+
+  /** Reads {@code name}, or {@code copyName} if the former exists and is damaged. */
+  private <T> T readEither(String name, String copyName, IoFutures.Mapper<byte[], T> decoder)
+      throws IOException {
+    try {
+      return decoder.apply(store.read(name));
+    } catch (CorruptObjectException | UnreadableObjectException e) {
+      if (hasCopies()) {
+        try {
+          return decoder.apply(store.read(copyName));
+        } catch (FileNotFoundException copyFailure) {
+          e.addSuppressed(copyFailure);
+        }
+      }
+      throw e;
+    }
   }
 
   byte[] encodeCommit(Commit<C> commit) {
@@ -48,7 +86,8 @@ final class LogFiles<S, C> {
   }
 
   Commit<C> readCommit(long version) throws IOException {
-    return decodeCommit(version, store.read(getCommitName(version)));
+    return readEither(
+        getCommitName(version), getCommitCopyName(version), bytes -> decodeCommit(version, bytes));
   }
 
   /**
@@ -67,8 +106,15 @@ final class LogFiles<S, C> {
   }
 
   Checkpoint<S> readCheckpoint(long version) throws IOException {
+    return readEither(
+        getCheckpointName(version),
+        getCheckpointCopyName(version),
+        bytes -> decodeCheckpoint(version, bytes));
+  }
+
+  Checkpoint<S> decodeCheckpoint(long version, byte[] content) throws IOException {
     String name = getCheckpointName(version);
-    Checkpoint<S> checkpoint = documents.decode(name, store.read(name), checkpointType);
+    Checkpoint<S> checkpoint = documents.decode(name, content, checkpointType);
     if (checkpoint.version() != version) {
       throw new CorruptObjectException(name, "it holds version " + checkpoint.version());
     }
@@ -81,7 +127,11 @@ final class LogFiles<S, C> {
     byte[] content = documents.encode(checkpoint, checkpointType);
     // The commits before it will be deleted, so the checkpoint must be known to decode.
     documents.decode(name, content, checkpointType);
-    return store.create(name, content);
+    boolean isCreated = store.create(name, content);
+    if (isCreated && machine.isEveryObjectCopied(checkpoint.state())) {
+      store.replaceDurably(getCheckpointCopyName(checkpoint.version()), content);
+    }
+    return isCreated;
   }
 
   boolean isHeadCommitStored(Checkpoint<S> checkpoint) throws IOException {

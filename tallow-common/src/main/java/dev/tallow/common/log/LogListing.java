@@ -25,11 +25,13 @@ import org.jspecify.annotations.Nullable;
 record LogListing(
     NavigableMap<Long, ObjectStore.Entry> commits,
     NavigableMap<Long, ObjectStore.Entry> checkpoints,
-    NavigableMap<Long, ObjectStore.Entry> copies) {
+    NavigableMap<Long, ObjectStore.Entry> copies,
+    NavigableMap<Long, ObjectStore.Entry> checkpointCopies) {
   static final String COMMIT = "commit";
   static final String CHECKPOINT = "checkpoint";
   static final String COPY = "copy";
-  private static final Pattern COPY_NAME = Pattern.compile("(\\d{16})\\.copy");
+  static final String CHECKPOINT_COPY = "checkpoint-copy";
+  private static final Pattern COPY_NAME = Pattern.compile("(\\d{16})\\.(copy|checkpoint-copy)");
   private static final Pattern NAME = Pattern.compile("(\\d{16})\\.(commit|checkpoint)");
 
   /** What a commit costs a reader besides its bytes. */
@@ -43,7 +45,7 @@ record LogListing(
   private static final int DEFERRED_COMMIT_COUNT = 32;
 
   static LogListing createEmpty() {
-    return new LogListing(new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+    return new LogListing(new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
   }
 
   static LogListing read(ObjectStore store, String directory) throws IOException {
@@ -54,7 +56,8 @@ record LogListing(
         (matcher.group(2).equals(COMMIT) ? listing.commits : listing.checkpoints)
             .put(Long.parseLong(matcher.group(1)), entry);
       } else if (matcher.usePattern(COPY_NAME).matches()) {
-        listing.copies.put(Long.parseLong(matcher.group(1)), entry);
+        (matcher.group(2).equals(COPY) ? listing.copies : listing.checkpointCopies)
+            .put(Long.parseLong(matcher.group(1)), entry);
       }
     }
     return listing;
@@ -93,7 +96,8 @@ record LogListing(
 
   /** Returns this listing without its newest checkpoint. */
   LogListing withoutFloor() {
-    return new LogListing(commits, new TreeMap<>(checkpoints.headMap(getFloor())), copies);
+    return new LogListing(
+        commits, new TreeMap<>(checkpoints.headMap(getFloor())), copies, checkpointCopies);
   }
 
   /**
@@ -126,6 +130,13 @@ record LogListing(
 
   boolean isDeferredCheckpointDue() {
     return getHeadVersion() - getFloor() >= DEFERRED_COMMIT_COUNT;
+  }
+
+  /** Returns the copies that a durable checkpoint at {@code floor} makes obsolete. */
+  List<ObjectStore.Entry> listObsoleteCopies(long floor) {
+    return Stream.of(copies, checkpointCopies)
+        .flatMap(entries -> entries.headMap(floor).values().stream())
+        .toList();
   }
 
   /**

@@ -51,6 +51,10 @@ record LogTrimmer(ObjectStore store, String directory, InstantSource clock) {
         }
       }
     }
+    // The late deletion of a copy loses no state, so it needs no trash.
+    for (ObjectStore.Entry copy : listing.listObsoleteCopies(version)) {
+      store.deleteObject(directory + "/" + copy.name());
+    }
     return true;
   }
 }

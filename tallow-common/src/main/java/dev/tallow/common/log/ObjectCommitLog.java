@@ -60,6 +60,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private final InstantSource clock;
   private final LogTrimmer trimmer;
   private final CommitCopies<S, C> copies;
+  private final LogRedundancy<S, C> redundancy;
   private final LogHistory<S, C> history;
   private final StrayDetector<S, C> strays;
   private final LogReplayer<S, C> replayer;
@@ -115,7 +116,8 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     this.strays = new StrayDetector<>(files, machine, clock);
     this.replayer = new LogReplayer<>(directory, files, machine, strays);
     this.trimmer = new LogTrimmer(store, directory, clock);
-    this.copies = new CommitCopies<>(store, files, directory);
+    this.copies = new CommitCopies<>(store, files);
+    this.redundancy = new LogRedundancy<>(store, files, machine, replayer);
     this.history = new LogHistory<>(createInitialCheckpoint(), replayer::applyCommit);
   }
 
@@ -132,7 +134,21 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
 
   @Override
   public Versioned<S> commit(Function<S, List<C>> decision) throws IOException {
-    return commitAfter(null, decision);
+    Versioned<S> result = commitAfter(null, decision);
+    if (machine.isEveryObjectCopied(result.state())) {
+      redundancy.maybeCopyOwnCommit(result.version());
+    }
+    return result;
+  }
+
+  @Override
+  public void copyCommits(long version) throws IOException {
+    redundancy.copyCommits(version);
+  }
+
+  @Override
+  public boolean isHeadCopied() throws IOException {
+    return redundancy.hasCopy(getCached().version());
   }
 
   @Override
@@ -261,6 +277,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private boolean isApplied(Attempt<S> attempt, Checkpoint<S> head) throws UnknownOutcomeException {
     long version = attempt.result().version();
     if (head.recentIds().contains(attempt.result().getHeadId())) {
+      redundancy.addOwnCommit(version, attempt.content());
       if (machine.isNewestCommitCopied() && head.version() == version) {
         copies.storeCopy(version, attempt.content(), LogListing.createEmpty());
       }
@@ -288,6 +305,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
       return false;
     }
     updateCache(replay, listing);
+    redundancy.addOwnCommit(version, content);
     if (machine.isCommittedOften()) {
       lastConfirmed =
           new ConfirmedCommit(
@@ -308,7 +326,11 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   private Checkpoint<S> readHead() throws IOException {
     LogListing listing = readListing();
     Checkpoint<S> head = readHead(listing);
-    return copies.restoreSuccessor(head, listing) ? readHead(readListing()) : head;
+    boolean isRestored =
+        files.hasCopies()
+            ? redundancy.restoreSuccessor(head, listing)
+            : copies.restoreSuccessor(head, listing);
+    return isRestored ? readHead(readListing()) : head;
   }
 
   private Checkpoint<S> readHead(LogListing firstListing) throws IOException {
@@ -317,7 +339,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     while (true) {
       Checkpoint<S> start = useCache ? findUsableCache(listing) : null;
       if (start != null && start.version() == listing.getHeadVersion() && listing.isContiguous()) {
-        lastListing = new TimedListing(listing, clock.millis());
+        setLastListing(listing);
         return start;
       }
       Replay<S, C> replay = null;
@@ -346,7 +368,9 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
               files.getCheckpointName(listing.getFloor()));
           strayCheckpoints.add(listing.checkpoints().lastEntry().getValue());
           later = listing.withoutFloor();
-        } else if (!repairHole(listing) && !supersedeStrayCommits(listing)) {
+        } else if (!repairHole(listing)
+            && !redundancy.restoreMissingObject(listing, this::readCheckpoint)
+            && !supersedeStrayCommits(listing)) {
           throw failure;
         }
       }
@@ -355,7 +379,7 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
   }
 
   private LogListing readListing() throws IOException {
-    LogListing listing = LogListing.read(store, directory);
+    LogListing listing = files.readListing();
     listing.checkpoints().values().removeAll(strayCheckpoints);
     return listing;
   }
@@ -448,7 +472,12 @@ public final class ObjectCommitLog<S, C> implements CommitLog<S, C> {
     history.addCommits(replay.start(), replay.commits(), listing.getFloor());
     cachedFingerprint = listing.findFingerprint(head.version());
     cached = head;
+    setLastListing(listing);
+  }
+
+  private void setLastListing(LogListing listing) {
     lastListing = new TimedListing(listing, clock.millis());
+    redundancy.setListing(listing);
   }
 
   /** Never fails the commit: a later commit retries the checkpoint and the trimming. */

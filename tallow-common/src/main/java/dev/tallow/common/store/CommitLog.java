@@ -51,6 +51,18 @@ public interface CommitLog<S, C> {
   }
 
   /**
+   * Returns once every commit up to {@code version} has a copy, in a log with {@link
+   * StateMachine#isEveryObjectCopied}. {@link #commit} attempts that itself, and {@link
+   * #commitAfter} leaves it to its caller. It delays no commit.
+   */
+  default void copyCommits(long version) throws IOException {}
+
+  /** Whether {@link #copyCommits} has reached the commit that produced the cached state. */
+  default boolean isHeadCopied() throws IOException {
+    return true;
+  }
+
+  /**
    * Writes the checkpoint that {@link StateMachine#isCommittedOften} defers. It delays no commit.
    */
   default void checkpointIfDue() throws IOException {}
@@ -128,6 +140,19 @@ public interface CommitLog<S, C> {
     /** Whether the log keeps a copy of its newest commit, whose loss is otherwise undetectable. */
     default boolean isNewestCommitCopied() {
       return false;
+    }
+
+    /**
+     * Whether every commit and checkpoint up to {@code state} needs a copy, so that the log
+     * survives the loss of any one object. It must be true for the initial state if it is for any.
+     */
+    default boolean isEveryObjectCopied(S state) {
+      return false;
+    }
+
+    /** Whether the store has the objects that the last change of {@code state} has added to it. */
+    default boolean hasObjectsOfLastChange(S state) throws IOException {
+      return true;
     }
 
     /**

@@ -27,7 +27,7 @@ public final class HedgedCalls {
 
   /** The cap has no reservation for the second copy of a spool's batch or part. */
   private static final Pattern HEDGED_NAME =
-      Pattern.compile("^group-packs/|\\.(commit|checkpoint)$");
+      Pattern.compile("^group(s|-packs)/|\\.(commit|checkpoint)$");
 
   private static final int MAX_STALL_HEDGE_COUNT = 3;
 

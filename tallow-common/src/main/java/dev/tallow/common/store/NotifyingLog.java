@@ -65,6 +65,16 @@ final class NotifyingLog<S, C> implements CommitLog<S, C> {
   }
 
   @Override
+  public void copyCommits(long version) throws IOException {
+    log.copyCommits(version);
+  }
+
+  @Override
+  public boolean isHeadCopied() throws IOException {
+    return log.isHeadCopied();
+  }
+
+  @Override
   public void checkpointIfDue() throws IOException {
     log.checkpointIfDue();
   }

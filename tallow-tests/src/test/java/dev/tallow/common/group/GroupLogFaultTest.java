@@ -32,7 +32,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The counterexamples of journal/audit-group-log.md. */
 class GroupLogFaultTest extends GroupLogFixture {
@@ -211,7 +210,12 @@ class GroupLogFaultTest extends GroupLogFixture {
     first.commitRound(10);
     second.attachTenants(ACME);
     String log = "groups/" + first.writer.getLogName();
-    List<String> names = store.list(log).stream().map(ObjectStore.Entry::name).sorted().toList();
+    List<String> names =
+        store.list(log).stream()
+            .map(ObjectStore.Entry::name)
+            .filter(name -> name.endsWith(".commit"))
+            .sorted()
+            .toList();
     store.delete(log + "/" + names.get(names.size() - 1));
 
     first.commitFrame(ACME, createFrame(ACME, 20));
@@ -230,38 +234,15 @@ class GroupLogFaultTest extends GroupLogFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a takeover does not check the last pack of the closed tail",
-      withExceptions = AssertionError.class)
-  void frameThatIsConfirmedAfterARollbackAndATakeoverIsReadable() throws IOException {
-    Task crash =
-        () -> {
-          throw new IOException("the writer dies before it stores the pack again");
-        };
-    first.pauseBefore(
-        "createUnique",
-        PackStore.DIRECTORY,
-        () -> {
-          Path copy = copyStore();
-          time.addAndGet(60_000);
-          first.pauseBefore(
-              "list",
-              "groups/",
-              () -> {
-                store = new FileObjectStore(copy);
-                first.trigger = (method, name) -> name.startsWith(PackStore.DIRECTORY);
-                first.action = crash;
-              });
-        });
-    assertThatThrownBy(() -> first.commitFrame(ACME, createFrame(ACME, 10)))
-        .hasMessageContaining("the writer dies");
-    second.attachTenants(ACME);
+  void secondProcessDoesNotWaitForALogThatCountsAsLost() throws Exception {
+    first.commitRound(10);
+    store.delete("groups");
+    runAfterTimeout(() -> second.folder.detachTenant(ACME));
+    Server third = new Server("third");
 
-    FrameReceipt receipt = second.commitFrame(ACME, createFrame(ACME, 10));
+    third.folder.detachTenant(BETA);
 
-    if (receipt.status() == FrameReceipt.Status.DURABLE) {
-      assertThat(foldAndDescribe(ACME)).containsExactly("15");
-    }
+    assertThat(third.catalog.refreshAttachments(BETA).tails()).isEmpty();
   }
 
   @Test
@@ -305,9 +286,6 @@ class GroupLogFaultTest extends GroupLogFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "nothing fences the writer of a log that counts as lost",
-      withExceptions = AssertionError.class)
   void pausedWriterConfirmsNoFrameOfATailThatItsCatalogHasLeft() throws Exception {
     first.commitRound(10);
     runWithoutDirectory("groups", () -> runAfterTimeout(() -> second.folder.detachTenant(ACME)));

@@ -23,13 +23,13 @@ import org.junit.jupiter.api.Test;
 /** Single histories of the group log, on a directory. The simulation has the random ones. */
 class GroupLogTest extends GroupLogFixture {
   @Test
-  void commitOfManyTenantsCreatesOnePackItsCopyAndOneCommit() throws IOException {
+  void commitOfManyTenantsCreatesOnePackOneCommitAndTheirCopies() throws IOException {
     first.calls.clear();
     first.commitRound(10);
 
     assertThat(first.calls)
         .filteredOn(call -> !call.startsWith("read"))
-        .containsExactly("createUnique", "createUnique", "create", "list");
+        .containsExactly("createUnique", "createUnique", "create", "list", "create");
   }
 
   @Test

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import dev.tallow.common.model.Segment;
-import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -76,14 +75,16 @@ class LostObjectTest extends GroupLogFixture {
 
   private void deleteCommit(int index) throws IOException {
     String log = "groups/" + first.writer.getLogName();
-    List<String> names = store.list(log).stream().map(ObjectStore.Entry::name).sorted().toList();
+    List<String> names =
+        store.list(log).stream()
+            .map(ObjectStore.Entry::name)
+            .filter(name -> name.endsWith(".commit"))
+            .sorted()
+            .toList();
     store.delete(log + "/" + names.get(index));
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a group log's commit has no second object",
-      withExceptions = CorruptObjectException.class)
   void framesSurviveAMissingEarlierCommit() throws IOException {
     deleteCommit(0);
 
@@ -91,9 +92,6 @@ class LostObjectTest extends GroupLogFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a group log's commit has no second object",
-      withExceptions = AssertionError.class)
   void framesSurviveAMissingNewestCommit() throws IOException {
     deleteCommit(2);
 

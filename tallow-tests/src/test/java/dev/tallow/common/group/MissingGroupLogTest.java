@@ -29,7 +29,7 @@ class MissingGroupLogTest extends GroupLogFixture {
 
   private List<Path> listMovedObjects() throws IOException {
     try (Stream<Path> paths = Files.list(directory.resolve("moved"))) {
-      return paths.sorted().toList();
+      return paths.filter(path -> path.toString().endsWith(".commit")).sorted().toList();
     }
   }
 

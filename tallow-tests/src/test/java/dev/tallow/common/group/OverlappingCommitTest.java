@@ -15,7 +15,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Commits of one writer that begin before the previous one has ended. */
 class OverlappingCommitTest extends GroupLogFixture {
@@ -46,9 +45,6 @@ class OverlappingCommitTest extends GroupLogFixture {
 
   /** A server writes packs on an executor, whereas the fixture's writers use the calling thread. */
   @Test
-  @ExpectedToFail(
-      value = "a commit waits for a small pack's write while it holds the commit lock",
-      withExceptions = AssertionError.class)
   void packWriteThatHangsOnItsExecutorDoesNotDelayAnotherTenantsFrame() throws Exception {
     List<Runnable> packWrites = new ArrayList<>();
     GroupWriter writer = new GroupWriter(first.logs, "third", packWrites::add);

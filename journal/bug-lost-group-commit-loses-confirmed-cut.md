@@ -1,0 +1,13 @@
+# One lost commit or checkpoint of a group log lost up to 16 minutes of log
+
+- **Found by** a developer (a model). It was a known issue.
+- **Symptom.** After the writer's death, all tenants of the log stalled for 10 minutes and got a gap. The loss of the newest commit shortened their logs at once, also under a running writer.
+- **Cause.** Each of those objects was the only one with its content.
+- **Fix.** Every commit and checkpoint of a group log has a second object. A reader uses it if the first is corrupt or unreadable, and recreates a missing one. The writer copies a commit outside its lock and before the receipts, together with any earlier commit that lacks a copy. A checkpoint is copied before the log is trimmed.
+- **Rollbacks.** A copy can arrive in an older repository. Its commit is recreated only if the pack is there too, or two later commits are.
+- **Options.**
+  - Rebuild the tails from the packs, with no further write. Idle ranges are in no pack, so every idle tenant would get a gap.
+  - Copy after the receipts. That adds no age, but a killed server would leave a confirmed commit without a copy in about a fifth of the cases (computed).
+  - Write the copy beside the pack. A reader could not tell it from the copy of a lost commit.
+- **Cost.** COSTS
+- **Tests.** `DamagedGroupObjectTest`, `LostObjectTest`, `RevokedFrameTest`.
