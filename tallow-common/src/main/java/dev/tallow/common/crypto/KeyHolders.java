@@ -9,6 +9,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 
 /**
  * Records in the repository which master keys each server has, so that no key is retired while a
@@ -18,6 +19,9 @@ public final class KeyHolders {
   private static final String DIRECTORY = "key-holders";
   private static final String RETIRED_DIRECTORY = "retired-keys";
   private static final String VERSION_LINE = "tallow-key-holder 1";
+
+  /** The results of {@link #formatName}. They have no dot, unlike most temporary names. */
+  private static final Pattern RECORD_NAME = Pattern.compile("([\\w*+-]|%\\p{XDigit}{2})+");
 
   private final ObjectStore store;
 
@@ -47,6 +51,9 @@ public final class KeyHolders {
   public List<String> listServersLackingFirst(MasterKeys keys) throws IOException {
     List<String> servers = new ArrayList<>();
     for (ObjectStore.Entry entry : store.list(DIRECTORY)) {
+      if (!RECORD_NAME.matcher(entry.name()).matches()) {
+        continue;
+      }
       String text = new String(store.read(DIRECTORY + "/" + entry.name()), StandardCharsets.UTF_8);
       if (text.lines().noneMatch(keys.listFingerprints().get(0)::equals)) {
         servers.add(URLDecoder.decode(entry.name(), StandardCharsets.UTF_8));

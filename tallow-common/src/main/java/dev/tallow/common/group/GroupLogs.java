@@ -116,7 +116,11 @@ public final class GroupLogs {
 
   /** Lists the logs that {@link GroupCollector} has not finished, and frees the others' caches. */
   public Set<String> listLogs() throws IOException {
-    Set<String> names = PackStore.listNames(unencrypted, PackStore.DIRECTORY);
+    Set<String> names =
+        unencrypted.list(PackStore.DIRECTORY).stream()
+            .filter(ObjectStore.Entry::directory)
+            .map(ObjectStore.Entry::name)
+            .collect(Collectors.toCollection(TreeSet::new));
     logs.keySet().removeIf(log -> !names.contains(log) && !ownLogs.contains(log));
     packs.evictOtherLogs(names);
     return names;

@@ -7,6 +7,7 @@ import dev.tallow.common.config.Settings;
 import dev.tallow.common.store.CachedValue;
 import dev.tallow.common.store.HedgedCalls;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.common.store.StoreProbe;
 import dev.tallow.common.store.UnsupportedStoreException;
 import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
@@ -156,6 +157,14 @@ public final class S3ObjectStore extends StagedObjectStore {
     AtomicInteger startCount = new AtomicInteger();
     return callHedgedIf(
         HedgedCalls.isHedged(name), content.length, () -> putIfAbsent(name, content, startCount));
+  }
+
+  @Override
+  public void createUnique(String name, byte[] content) throws IOException {
+    super.createUnique(name, content);
+    if (name.startsWith(StoreProbe.DIRECTORY)) {
+      S3ServerDefects.requireCompleteListings(this, name);
+    }
   }
 
   /** The requests of a group commit are hedged, because all tenants of a server wait for them. */

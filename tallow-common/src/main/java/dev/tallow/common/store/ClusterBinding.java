@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * The first daemon creates generation zero, and only an operator creates a later one.
  */
 public final class ClusterBinding {
-  private static final Pattern NAME = Pattern.compile("(\\d{18})\\.(.+)");
+  private static final Pattern NAME = Pattern.compile("(\\d{18})\\.([\\w-]+)");
 
   private final ObjectStore store;
   private final String directory;

@@ -18,6 +18,8 @@ import java.util.stream.IntStream;
  * each completed write, and a conditional deletion.
  */
 public final class StoreProbe {
+  public static final String DIRECTORY = "probes/";
+
   private static final int WRITER_COUNT = 8;
   private static final int ROUND_COUNT = 3;
 
@@ -25,7 +27,7 @@ public final class StoreProbe {
 
   /** Writes and deletes objects under {@code probes/}. Returns the violation, if it saw one. */
   public static Optional<String> findViolation(ObjectStore store) throws IOException {
-    String directory = "probes/" + UUID.randomUUID();
+    String directory = DIRECTORY + UUID.randomUUID();
     // A daemon repeats a probe that fails, so that one must not leave objects either.
     try (Closeable unused = () -> store.delete(directory);
         TaskRunner tasks = new TaskRunner()) {

@@ -9,14 +9,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file among the servers' key records that no server has written. */
 class StrayKeyHolderTest {
   @Test
-  @ExpectedToFail(
-      value = "every file counts as a server's record",
-      withExceptions = AssertionError.class)
   void temporaryFileOfACopyToolBlocksNoRetirement(@TempDir Path directory) throws IOException {
     ObjectStore store = new FileObjectStore(directory);
     MasterKeys keys = MasterKeys.generate();

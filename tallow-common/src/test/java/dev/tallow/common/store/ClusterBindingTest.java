@@ -42,6 +42,14 @@ class ClusterBindingTest {
   }
 
   @Test
+  void temporaryFileOfACopyToolIsNoBinding() throws IOException {
+    openBinding("first").maintainBinding();
+    store.create("cluster/" + store.list("cluster").get(0).name() + "._COPYING_", new byte[0]);
+
+    assertThat(openBinding("first").requireOwnCluster().boundClusterId()).isEqualTo("first");
+  }
+
+  @Test
   void rebindingStopsTheFormerClusterWhateverTheClock() throws IOException {
     ClusterBinding former = openBinding("former");
     former.bindCluster("former", 100);

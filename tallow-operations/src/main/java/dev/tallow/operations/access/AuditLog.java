@@ -1,5 +1,6 @@
 package dev.tallow.operations.access;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import dev.tallow.common.config.ConfigException;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,11 @@ public record AuditLog(Storage storage, @Nullable ObjectStore overflow) {
 
   private static final String DIRECTORY = "access/audit";
   private static final String OUTCOME_SUFFIX = ".outcome";
+
+  /** In the overflow store, the directories precede the name, each with a plus. */
+  private static final Pattern RECORD_NAME =
+      Pattern.compile("(access\\+.+\\+)?\\d{13}-[\\w-]+(\\.outcome)?");
+
   private static final int MAX_LISTED_CHARS = 32 << 20;
 
   /** HDFS limits the entries of a directory. Before format 4, one directory held a whole day. */
@@ -97,7 +104,8 @@ public record AuditLog(Storage storage, @Nullable ObjectStore overflow) {
     if (overflow == null) {
       return;
     }
-    for (ObjectStore.Entry object : overflow.list(OVERFLOW_DIRECTORY)) {
+    for (ObjectStore.Entry object :
+        Iterables.filter(overflow.list(OVERFLOW_DIRECTORY), AuditLog::isRecord)) {
       String overflowName = OVERFLOW_DIRECTORY + "/" + object.name();
       storage.objects().create(object.name().replace('+', '/'), overflow.read(overflowName));
       overflow.deleteObject(overflowName);
@@ -109,7 +117,7 @@ public record AuditLog(Storage storage, @Nullable ObjectStore overflow) {
     List<Entry> entries = new ArrayList<>();
     long charCount = 0;
     NavigableMap<String, List<String>> periodsByDay =
-        listNames(DIRECTORY).stream()
+        listNames(DIRECTORY, ObjectStore.Entry::directory).stream()
             .collect(
                 Collectors.groupingBy(
                     period -> period.replaceFirst("T.*", ""), TreeMap::new, Collectors.toList()));
@@ -143,7 +151,7 @@ public record AuditLog(Storage storage, @Nullable ObjectStore overflow) {
             periods,
             period ->
                 Maps.toMap(
-                    listNames(DIRECTORY + "/" + period),
+                    listNames(DIRECTORY + "/" + period, AuditLog::isRecord),
                     name -> DIRECTORY + "/" + period + "/" + name))
         .forEach(paths::putAll);
     return paths;
@@ -162,8 +170,14 @@ public record AuditLog(Storage storage, @Nullable ObjectStore overflow) {
         : entry;
   }
 
-  private TreeSet<String> listNames(String directory) throws IOException {
+  private static boolean isRecord(ObjectStore.Entry object) {
+    return RECORD_NAME.matcher(object.name()).matches();
+  }
+
+  private TreeSet<String> listNames(String directory, Predicate<ObjectStore.Entry> filter)
+      throws IOException {
     return storage.objects().list(directory).stream()
+        .filter(filter)
         .map(ObjectStore.Entry::name)
         .collect(Collectors.toCollection(TreeSet::new));
   }

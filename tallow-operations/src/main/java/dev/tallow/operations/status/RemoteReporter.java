@@ -27,6 +27,7 @@ import dev.tallow.remote.full.FullProgress;
 import dev.tallow.remote.full.FullProgressReader;
 import dev.tallow.remote.standby.StandbyStatus;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -150,6 +151,17 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
         throws IOException {
       TenantId id = TenantId.parse(key);
       CatalogState state = refresh ? catalog.open(id).refresh() : catalog.open(id).getRecent();
+      try {
+        return describeTenant(id, state, previous, refresh);
+      } catch (UncheckedIOException e) {
+        // A report pins nothing, so a page of its state may be gone.
+        throw e.getCause();
+      }
+    }
+
+    private RemoteTenant describeTenant(
+        TenantId id, CatalogState state, @Nullable RemoteTenant previous, boolean refresh)
+        throws IOException {
       long now = clock.millis();
       Window window = Chains.findNewestWindow(state).orElse(null);
       Gap lastGap = state.log().isEmpty() ? null : state.log().get(state.log().size() - 1).gap();
@@ -158,7 +170,7 @@ public final class RemoteReporter implements SiteReader<RemoteReport> {
       FullProgress baseline =
           isLive || runningFull == null ? null : fullProgress.load().get(runningFull);
       return new RemoteTenant(
-          key,
+          id.toString(),
           now,
           TenantReports.findNewestTime(state.events()),
           state.dropped(),

@@ -48,6 +48,17 @@ class AuditLogTest {
   }
 
   @Test
+  void strayFilesAreNotListed(@TempDir Path directory) throws IOException {
+    Storage storage = Storages.open(new FileObjectStore(directory));
+    AuditLog audit = new AuditLog(storage);
+    String name = audit.recordRequest(createEntry(1));
+    storage.objects().create(name + "._COPYING_", new byte[1]);
+    storage.objects().create("access/audit/README", new byte[1]);
+
+    assertThat(audit.listEntries(1_000, 10)).hasSize(1);
+  }
+
+  @Test
   void restoreIsAuditedWhileTheStorageRefusesWrites(@TempDir Path root) throws IOException {
     Path blocker = Files.createFile(root.resolve("repository"));
     ObjectStore overflow = new FileObjectStore(root.resolve("overflow"));

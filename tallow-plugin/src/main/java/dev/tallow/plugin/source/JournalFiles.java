@@ -29,7 +29,9 @@ public final class JournalFiles {
 
   /** Lists the numbers of the journal's files in ascending order. They start at 1. */
   public List<Long> listNumbers() throws IOException {
-    return records.listNames("journal").stream().map(Long::valueOf).toList();
+    return records.listNames("journal", RecordDirectory.NUMBER_NAME).stream()
+        .map(Long::valueOf)
+        .toList();
   }
 
   long measureBytes() throws IOException {

@@ -42,6 +42,12 @@ final class RecordDirectory {
 
   private static final Pattern COMPONENT_PIECE = Pattern.compile(".{60}(?=.)");
 
+  /** The temporary files of rsync, DistCp and HDFS's shell. No record has such a name. */
+  private static final Pattern TEMPORARY_NAME = Pattern.compile("^\\.|\\._COPYING_$");
+
+  static final Pattern NUMBER_NAME = Pattern.compile("-?\\d{1,19}");
+  private static final Pattern VERSIONED_NUMBER_NAME = Pattern.compile("\\d{19}\\.-?\\d{1,19}");
+
   private final FileSystem fileSystem;
   private final Path root;
   private final @Nullable MasterFence fence;
@@ -79,8 +85,21 @@ final class RecordDirectory {
     return new TreeSet<>(listModificationTimes(directory).keySet());
   }
 
-  /** As {@link #listNames}. A directory is modified when a name in it is created or deleted. */
+  /** As {@link #listNames(String)}, without the stray files that {@code format} does not match. */
+  NavigableSet<String> listNames(String directory, Pattern format) throws IOException {
+    return new TreeSet<>(listNames(directory).stream().filter(format.asMatchPredicate()).toList());
+  }
+
+  /**
+   * As {@link #listNames(String)}. A directory is modified when a name in it is created or deleted.
+   */
   Map<String, Long> listModificationTimes(String directory) throws IOException {
+    Map<String, Long> times = new HashMap<>(listJoinedNames(directory));
+    times.keySet().removeIf(TEMPORARY_NAME.asPredicate());
+    return times;
+  }
+
+  private Map<String, Long> listJoinedNames(String directory) throws IOException {
     FileStatus[] children;
     try {
       children = fileSystem.listStatus(resolve(directory));
@@ -93,7 +112,7 @@ final class RecordDirectory {
       // The name of a marker can end with a family's, and so with any character.
       if (child.isDirectory() && name.endsWith(CONTINUATION)) {
         String piece = name.substring(0, name.length() - CONTINUATION.length());
-        listModificationTimes(directory + "/" + name)
+        listJoinedNames(directory + "/" + name)
             .forEach((rest, time) -> times.put(piece + rest, time));
       } else {
         times.put(name, child.getModificationTime());
@@ -246,7 +265,7 @@ final class RecordDirectory {
 
   /** Replaces the number that {@code directory} holds as a marker named VERSION.VALUE. */
   void writeNumber(String directory, long value) throws IOException {
-    NavigableSet<String> previous = listNames(directory);
+    NavigableSet<String> previous = listNames(directory, VERSIONED_NUMBER_NAME);
     if (!previous.isEmpty() && parseField(previous.last(), 1) == value) {
       return;
     }
@@ -259,7 +278,7 @@ final class RecordDirectory {
    */
   void writeNumber(String directory, long version, long value) throws IOException {
     String marker = "%019d.%d".formatted(version, value);
-    NavigableSet<String> previous = listNames(directory);
+    NavigableSet<String> previous = listNames(directory, VERSIONED_NUMBER_NAME);
     if (!previous.contains(marker)) {
       createMarker(directory + "/" + marker);
     }
@@ -270,7 +289,7 @@ final class RecordDirectory {
 
   /** Returns zero if no number was written. */
   long readNumber(String directory) throws IOException {
-    NavigableSet<String> names = listNames(directory);
+    NavigableSet<String> names = listNames(directory, VERSIONED_NUMBER_NAME);
     return names.isEmpty() ? 0 : parseField(names.last(), 1);
   }
 

@@ -50,7 +50,8 @@ public final class RoleStore {
 
   Entry readEntry(String namespace) throws IOException {
     while (true) {
-      NavigableSet<String> names = records.listNames(formatDirectory(namespace));
+      NavigableSet<String> names =
+          records.listNames(formatDirectory(namespace), RecordDirectory.NUMBER_NAME);
       if (names.isEmpty()) {
         return Entry.INITIAL;
       }
@@ -77,7 +78,8 @@ public final class RoleStore {
               output.writeUTF(text);
               output.writeBoolean(isApplied);
             });
-    NavigableSet<String> names = records.listNames(formatDirectory(namespace));
+    NavigableSet<String> names =
+        records.listNames(formatDirectory(namespace), RecordDirectory.NUMBER_NAME);
     for (String name : names.headSet(names.last())) {
       records.delete(formatDirectory(namespace) + "/" + name);
     }

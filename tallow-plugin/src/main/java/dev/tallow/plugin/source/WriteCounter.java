@@ -16,7 +16,9 @@ final class WriteCounter {
   }
 
   OptionalLong findValue() throws IOException {
-    return records.listNames(directory).stream().mapToLong(Long::parseLong).max();
+    return records.listNames(directory, RecordDirectory.NUMBER_NAME).stream()
+        .mapToLong(Long::parseLong)
+        .max();
   }
 
   /** Returns false if the stored value is neither {@code expected} nor {@code value}. */
@@ -26,7 +28,7 @@ final class WriteCounter {
 
   void setValue(long value) throws IOException {
     records.createMarker(directory + value);
-    for (String name : records.listNames(directory)) {
+    for (String name : records.listNames(directory, RecordDirectory.NUMBER_NAME)) {
       if (Long.parseLong(name) != value) {
         records.delete(directory + name);
       }

@@ -31,6 +31,19 @@ class RecordDirectoryTest {
     assertThat(records.listNames("intents")).containsExactlyElementsOf(others);
   }
 
+  @Test
+  void strayFilesAreIgnored(@TempDir File directory) throws IOException {
+    RecordDirectory records = new RecordDirectory(new Path(directory.toURI()), new Configuration());
+    records.createMarker("intents/a");
+    records.createMarker("intents/a._COPYING_");
+    records.createMarker("intents/.a.Xa41bQ");
+    records.writeNumber("number", 7);
+    records.createMarker("number/README");
+
+    assertThat(records.listNames("intents")).containsExactly("a");
+    assertThat(records.readNumber("number")).isEqualTo(7);
+  }
+
   /** The file of a record that is stored as an attribute is empty. */
   @Test
   void failedReadOfTheAttributeIsNoDamage(@TempDir File directory) throws IOException {

@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -167,7 +168,36 @@ public final class ReferenceChecker {
   }
 
   public List<String> listFullDirectories() throws IOException {
-    return listNames(RepositoryLayout.FULLS);
+    return objects.list(directory + "/" + RepositoryLayout.FULLS).stream()
+        .filter(ObjectStore.Entry::directory)
+        .map(entry -> RepositoryLayout.FULLS + "/" + entry.name())
+        .toList();
+  }
+
+  /**
+   * Describes those of {@code fullDirectories}, which were listed before {@code state} was read,
+   * that have a manifest and no record in it.
+   */
+  public Optional<String> describeUnrecordedFulls(
+      CatalogState state, Collection<String> fullDirectories) throws IOException {
+    Set<String> candidates = new TreeSet<>(fullDirectories);
+    state
+        .backups()
+        .forEach(backup -> candidates.remove(RepositoryLayout.FULLS + "/" + backup.id()));
+    candidates.removeAll(state.garbage().condemned().keySet());
+    candidates.removeAll(SharedObjects.listDependents(state).keySet());
+    Set<String> unrecorded = new TreeSet<>();
+    for (String candidate : candidates) {
+      if (listNames(candidate).stream()
+          .anyMatch(name -> name.startsWith(candidate + "/manifest"))) {
+        unrecorded.add(candidate);
+      }
+    }
+    return unrecorded.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            "the catalog has no record of the stored fulls %s in %s, so no orphan is deleted; put back a copy of the catalog that has them, or delete those directories"
+                .formatted(unrecorded, directory));
   }
 
   public PageStore getPageStore() {

@@ -1,5 +1,6 @@
 package dev.tallow.remote.full;
 
+import com.google.common.collect.Iterables;
 import dev.tallow.common.crypto.SeedKey;
 import dev.tallow.common.full.SeedFiles;
 import dev.tallow.common.model.FullManifest.Chunk;
@@ -108,7 +109,8 @@ public record Seeds(Storage storage, TenantCatalog catalog) {
 
   private Set<String> listStoredNames() throws IOException {
     Set<String> names = new HashSet<>();
-    for (ObjectStore.Entry directory : storage.objects().list(getDirectory())) {
+    for (ObjectStore.Entry directory :
+        Iterables.filter(storage.objects().list(getDirectory()), ObjectStore.Entry::directory)) {
       storage
           .objects()
           .list(getDirectory() + "/" + directory.name())

@@ -3,8 +3,10 @@ package dev.tallow.remote.retention;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Trash;
 import dev.tallow.common.work.PauseDetector;
+import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogState;
@@ -13,6 +15,7 @@ import dev.tallow.remote.catalog.ReferenceChecker;
 import dev.tallow.remote.catalog.RepositoryLayout;
 import dev.tallow.remote.catalog.SharedObjects;
 import dev.tallow.remote.catalog.TenantRepository;
+import dev.tallow.remote.verify.ParityRelease;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.time.InstantSource;
@@ -21,6 +24,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import org.slf4j.LoggerFactory;
 
 /**
  * Deletes the condemned objects of a tenant that no pin holds.
@@ -32,16 +36,53 @@ import java.util.stream.Collectors;
 record GarbageDeleter(TenantRepository catalog, InstantSource clock) {
   void deleteCondemned() throws IOException {
     Set<String> names = listDeletableNames(catalog.getState());
+    if (!names.stream().allMatch(GarbageDeleter::isPart) && !tryReleaseParity(names)) {
+      names.removeIf(name -> !isPart(name));
+    }
     if (names.isEmpty()) {
       return;
     }
     Set<String> deletedNames;
-    try (Trash trash = Trash.open(catalog.getStorage().objects())) {
+    try (Trash trash = openTrash(names)) {
       deletedNames = deleteNames(names, trash);
     }
     if (!deletedNames.isEmpty()) {
       forgetNames(deletedNames);
     }
+  }
+
+  private static boolean isPart(String name) {
+    return name.startsWith(RepositoryLayout.LOG_PARTS + "/");
+  }
+
+  /**
+   * A failure does not stop the deletion, which a full store needs. The groups are then rebuilt.
+   */
+  private boolean tryReleaseParity(Set<String> names) {
+    try {
+      return ParityRelease.releaseObjects(catalog, names);
+    } catch (IOException e) {
+      LoggerFactory.getLogger(GarbageDeleter.class)
+          .warn("cannot update the parity of {}: {}", catalog.getTenant(), e.toString());
+      return true;
+    }
+  }
+
+  /** While the store has no space for a trash, deletes one of {@code names} at a time without. */
+  private Trash openTrash(Set<String> names) throws IOException {
+    ObjectStore objects = catalog.getStorage().objects();
+    for (String name : names) {
+      try {
+        return Trash.open(objects);
+      } catch (IOException e) {
+        OverflowPromotions.requireLackOfSpace(e);
+        if (!listDeletableNames(catalog.refreshLog()).contains(name)) {
+          throw e;
+        }
+        objects.delete(catalog.getDirectory() + "/" + name);
+      }
+    }
+    return Trash.open(objects);
   }
 
   /** Deletes those of {@code names} that are still deletable now that {@code trash} is open. */
@@ -57,8 +98,7 @@ record GarbageDeleter(TenantRepository catalog, InstantSource clock) {
         }
       }
       String path = catalog.getDirectory() + "/" + name;
-      boolean isPart = name.startsWith(RepositoryLayout.LOG_PARTS + "/");
-      if (!(isPart ? trash.deleteObject(path) : trash.delete(path))) {
+      if (!(isPart(name) ? trash.deleteObject(path) : trash.delete(path))) {
         break;
       }
       deletedNames.add(name);

@@ -3,6 +3,7 @@ package dev.tallow.remote.retention;
 import com.google.common.collect.ImmutableRangeSet;
 import com.google.common.collect.Range;
 import com.google.common.collect.RangeSet;
+import com.google.common.collect.Sets;
 import com.google.common.collect.TreeRangeSet;
 import dev.tallow.common.config.CatalogSettings;
 import dev.tallow.common.config.Settings;
@@ -24,6 +25,7 @@ import dev.tallow.remote.catalog.UnsentLogs;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -116,7 +118,9 @@ final class Retention {
    * fulls that {@code policy} keeps.
    */
   static void expireBefore(CatalogUpdate update, long policyHorizon, RetentionPolicy policy) {
-    Set<String> protectedAnchors = listProtectedAnchors(update.getState());
+    Set<String> protectedAnchors =
+        Sets.union(
+            listProtectedAnchors(update.getState()), listAnchorsWithUnreadRows(update.getState()));
     long horizon = inlineExpiringPages(update, policyHorizon, protectedAnchors);
     CatalogState state = update.getState();
     long oldestKeptCut =
@@ -226,6 +230,35 @@ final class Retention {
                     .reduce((older, newer) -> newer)
                     .stream())
         .map(chain -> chain.anchor().id())
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * While the newest chain lacks a table that the source could not read, returns the anchors from
+   * the last proven chain that has it. Only those may have its rows.
+   */
+  private static Set<String> listAnchorsWithUnreadRows(CatalogState state) {
+    List<Chains.Chain> chains = Chains.listChains(state);
+    if (chains.isEmpty()) {
+      return Set.of();
+    }
+    Chains.Chain newest = chains.get(chains.size() - 1);
+    Set<String> tables =
+        Sets.intersection(
+            newest.anchor().listIncompleteTables(), newest.listInvalidTables(Long.MAX_VALUE - 1));
+    if (tables.isEmpty()) {
+      return Set.of();
+    }
+    long firstCut =
+        chains.stream()
+            .map(Chains.Chain::anchor)
+            .filter(anchor -> Collections.disjoint(anchor.listIncompleteTables(), tables))
+            .mapToLong(Backup::requireCut)
+            .max()
+            .orElse(0);
+    return state.backups().stream()
+        .filter(backup -> isRetained(backup) && backup.requireCut() >= firstCut)
+        .map(Backup::anchor)
         .collect(Collectors.toSet());
   }
 

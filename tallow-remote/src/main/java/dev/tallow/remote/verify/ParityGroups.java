@@ -147,15 +147,42 @@ record ParityGroups(TenantRepository catalog) {
         }
       }
       if (!members.isEmpty()) {
-        String name = RepositoryLayout.PARITY + "/" + UUID.randomUUID();
-        Member parity = new Member(name, buffer.content.length, Checksums.compute(buffer.content));
-        getObjects().create(getPath(name), buffer.content);
-        getObjects()
-            .create(
-                getPath(name + MEMBERS_SUFFIX),
-                catalog.getStorage().documents().encode(new Group(parity, members)));
+        storeGroup(buffer.content, members);
       }
       return members.stream().mapToLong(Member::size).sum();
+    }
+  }
+
+  private void storeGroup(byte[] content, List<Member> members) throws IOException {
+    String name = RepositoryLayout.PARITY + "/" + UUID.randomUUID();
+    Member parity = new Member(name, content.length, Checksums.compute(content));
+    getObjects().create(getPath(name), content);
+    getObjects()
+        .create(
+            getPath(name + MEMBERS_SUFFIX),
+            catalog.getStorage().documents().encode(new Group(parity, members)));
+  }
+
+  /**
+   * Replaces {@code group} by one without {@code removed}, and reads no other member. If one of
+   * those or the parity is damaged, the group could rebuild nothing, and is only deleted.
+   */
+  void removeMembers(Group group, List<Member> removed) throws IOException {
+    synchronized (BUFFER_LOCK) {
+      XorBuffer buffer = new XorBuffer();
+      try {
+        for (Member member : Iterables.concat(List.of(group.parity()), removed)) {
+          if (!buffer.addObject(member.name()).equals(member)) {
+            throw new CorruptObjectException(getPath(member.name()), "its checksum has changed");
+          }
+        }
+        List<Member> kept = group.members().stream().filter(m -> !removed.contains(m)).toList();
+        int size = kept.stream().mapToInt(Member::size).max().orElseThrow();
+        storeGroup(Arrays.copyOf(buffer.content, size), kept);
+      } catch (FileNotFoundException | CorruptObjectException e) {
+        LOG.warn("parity {} is deleted: {}", getPath(group.parity().name()), e.toString());
+      }
+      deleteGroup(group);
     }
   }
 

@@ -214,7 +214,7 @@ final class ParityKeeper {
   }
 
   /**
-   * Deletes the groups that have a released member, whose rows they would keep, and those whose
+   * Deletes the groups that have a deleted member, whose rows they would keep, and those whose
    * members are all in other groups, of {@code replaced} first. Returns the others.
    */
   private static List<Group> deleteUselessGroups(
@@ -226,13 +226,21 @@ final class ParityKeeper {
     List<Group> retained = new ArrayList<>();
     for (Group group : candidates) {
       List<String> names = listNames(group);
-      if (names.stream().allMatch(isNeeded) && groupedNames.addAll(names)) {
+      if (isUsable(groups, names, isNeeded) && groupedNames.addAll(names)) {
         retained.add(group);
       }
     }
     groups.deleteOtherGroups(
         Sets.difference(listing.names(), listing.unavailableNames()), retained);
     return retained;
+  }
+
+  /** A member that only awaits its deletion is left to {@link ParityRelease}. */
+  private static boolean isUsable(
+      ParityGroups groups, List<String> names, Predicate<String> isNeeded) throws IOException {
+    List<String> unneededNames = names.stream().filter(isNeeded.negate()).toList();
+    return unneededNames.size() < names.size()
+        && groups.catalog().getReferenceChecker().selectMissing(unneededNames).isEmpty();
   }
 
   private static List<String> listNames(Group group) {

@@ -80,6 +80,16 @@ public final class Verifier {
   public Report verify(TenantId tenant, Depth depth) throws IOException {
     TenantRepository catalog = repository.open(tenant);
     List<String> problems = new ArrayList<>(catalog.repairKeyAndCatalog());
+    List<String> fullDirectories = catalog.getReferenceChecker().listFullDirectories();
+    CatalogState stored = catalog.refreshLog();
+    catalog
+        .getReferenceChecker()
+        .describeUnrecordedFulls(stored, fullDirectories)
+        .ifPresent(problems::add);
+    if (!problems.isEmpty() && stored.backups().isEmpty() && stored.log().isEmpty()) {
+      // A pin would start a new catalog where the lost one has to be put back.
+      return new Report(tenant, 0, 0, problems, List.of(), List.of());
+    }
     PinLease pin = new PinLease(catalog, PIN_PREFIX + UUID.randomUUID(), PIN_LEASE, clock);
     VerificationPass pass = new VerificationPass(catalog, depth, catalog::reportDamage, pin);
     VerificationPass quarantinePass = new VerificationPass(catalog, depth, null, pin);

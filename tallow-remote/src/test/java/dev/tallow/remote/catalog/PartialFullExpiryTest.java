@@ -10,14 +10,10 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The retention after a full that could not read a table. */
 class PartialFullExpiryTest {
   @Test
-  @ExpectedToFail(
-      value = "a partial full replaces the chain that it has disproved",
-      withExceptions = AssertionError.class)
   void suspectFullStaysWhileNoLaterFullHasItsTable(@TempDir Path directory) throws IOException {
     RepositoryFixture fixture = new RepositoryFixture(directory);
     String suspectId = fixture.completeFull().id();

@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The deletion of an expired full in a store that accepts deletions and refuses new objects. */
 class FullStoreDeletionTest {
@@ -50,7 +49,6 @@ class FullStoreDeletionTest {
   }
 
   @Test
-  @ExpectedToFail(value = "opening a trash is a write", withExceptions = IOException.class)
   void storeWithoutSpaceDeletesTheFull() throws IOException {
     isFull = true;
 

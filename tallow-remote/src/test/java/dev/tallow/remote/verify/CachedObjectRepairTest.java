@@ -114,6 +114,15 @@ class CachedObjectRepairTest {
   }
 
   @Test
+  void missingCatalogIsReportedAndNotStartedAgain() throws IOException {
+    String catalog = "tenants/" + TENANT + "/catalog";
+    fixture.storage.objects().delete(catalog);
+
+    assertThat(verifyTenant()).singleElement().asString().contains("no record of the stored fulls");
+    assertThat(directory.resolve(catalog)).doesNotExist();
+  }
+
+  @Test
   void sharedKeyWithoutAnIntactCopyIsReported() throws IOException {
     damageFiles("keys/shared/*");
 

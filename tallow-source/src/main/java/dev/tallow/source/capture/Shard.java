@@ -208,8 +208,8 @@ public final class Shard {
     long usedBytes = 0;
     for (ObjectStore.Entry entry : objects.list(batchDirectory)) {
       String name = batchDirectory + "/" + entry.name();
-      long revision = Long.parseLong(entry.name().substring(0, entry.name().indexOf('-')));
-      if (revision < state.revision() && !referenced.contains(name)) {
+      Long revision = Longs.tryParse(entry.name().split("-", 2)[0]);
+      if (revision != null && revision < state.revision() && !referenced.contains(name)) {
         deletions.add(
             () -> {
               objects.delete(name);

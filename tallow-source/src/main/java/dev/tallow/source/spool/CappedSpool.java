@@ -37,6 +37,7 @@ public final class CappedSpool implements Spool {
             TENANTS,
             () ->
                 storage.objects().list(TENANTS).stream()
+                    .filter(ObjectStore.Entry::directory)
                     .map(ObjectStore.Entry::name)
                     .filter(TenantId::isNamespace)
                     .toList());

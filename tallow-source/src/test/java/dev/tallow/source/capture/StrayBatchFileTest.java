@@ -9,14 +9,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file in a shard's batch directory that no agent has written. */
 class StrayBatchFileTest {
   @Test
-  @ExpectedToFail(
-      value = "every file name is parsed as a batch's",
-      withExceptions = NumberFormatException.class)
   void temporaryFileOfACopyToolStopsNoDeletionOfBatches(@TempDir Path directory)
       throws IOException {
     Storage storage = Storages.open(new FileObjectStore(directory));

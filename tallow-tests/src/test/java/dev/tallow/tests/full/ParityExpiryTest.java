@@ -7,7 +7,6 @@ import dev.tallow.remote.catalog.Backup;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage that no scrub has found when a retention deletes other members of its parity group. */
 class ParityExpiryTest extends DeltaTestBase {
@@ -17,9 +16,6 @@ class ParityExpiryTest extends DeltaTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a member is deleted without a check of the others",
-      withExceptions = AssertionError.class)
   void damagedObjectIsRebuiltAfterAnOlderFullHasExpired() throws Exception {
     assertDamagedObjectIsRebuilt(true);
   }
