@@ -9,5 +9,13 @@
   - Rebuild the tails from the packs, with no further write. Idle ranges are in no pack, so every idle tenant would get a gap.
   - Copy after the receipts. That adds no age, but a killed server would leave a confirmed commit without a copy in about a fifth of the cases (computed).
   - Write the copy beside the pack. A reader could not tell it from the copy of a lost commit.
-- **Cost.** COSTS
+- **Cost.** Measured for 54 commits of 67 tenants and one checkpoint, on a store whose writes sleep 100 ms and other calls 20 ms. Three runs of each version ran side by side, at a load of 96. Nothing ran at full size.
+
+  | | before | after |
+  | --- | --- | --- |
+  | median time to the receipts | 276 to 278 ms | 382 to 383 ms |
+  | writes; deletions; all calls | 163; 54; 383 | 218; 108; 492 |
+  | bytes of commits; of the checkpoint | 213 kB; 5.3 kB | 426 kB; 16.7 kB |
+
+  Readers and standbys see a frame as early as before. Its receipt takes one more write, which adds to the age only where a tenant's next frame waits for it. The added 4 kB a commit are 0.1% of a reference pack (computed).
 - **Tests.** `DamagedGroupObjectTest`, `LostObjectTest`, `RevokedFrameTest`.
