@@ -175,7 +175,7 @@ final class LogRedundancy<S, C> {
       byte[] content = store.read(files.getCommitCopyName(version));
       Commit<C> commit = files.decodeCommit(version, content);
       return commit.parentId() == head.getHeadId()
-          && (damaged.commits().containsKey(version + 2)
+          && (damaged.commits().subMap(version + 1, version + 3).size() == 2
               || machine.hasObjectsOfLastChange(replayer.applyCommit(head, commit).state()))
           && recreateObject(files.getCommitName(version), content, damaged);
     } catch (FileNotFoundException | CorruptObjectException e) {

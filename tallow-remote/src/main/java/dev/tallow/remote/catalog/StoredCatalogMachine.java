@@ -58,8 +58,14 @@ record StoredCatalogMachine(
   }
 
   @Override
-  public boolean isNewestCommitCopied() {
+  public boolean isEveryObjectCopied(CatalogState state) {
     return true;
+  }
+
+  @Override
+  public boolean hasObjectsOfLastChange(CatalogState state) throws IOException {
+    return !(state.unverified() instanceof UnverifiedObjects.Added added)
+        || references.selectMissing(added.names()).isEmpty();
   }
 
   @Override

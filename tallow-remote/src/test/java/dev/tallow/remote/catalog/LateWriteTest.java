@@ -137,13 +137,7 @@ class LateWriteTest {
   void collectorReportsAPartThatItDeletedFromTheOlderCopy() throws IOException {
     long version = condemnLastPart();
 
-    collect(
-        interceptPartCalls(
-            "delete",
-            () -> {
-              deleteCommit(version);
-              deleteObject("catalog/%016d.copy".formatted(version));
-            }));
+    collect(interceptPartCalls("delete", () -> deleteCommit(version)));
 
     assertThat(Chains.listWindows(openCatalog().refresh()))
         .containsExactly(new Window(fullCut, fullCut));
@@ -271,6 +265,7 @@ class LateWriteTest {
 
   private void deleteCommit(long version) throws IOException {
     deleteObject("catalog/%016d.commit".formatted(version));
+    deleteObject("catalog/%016d.copy".formatted(version));
   }
 
   private void deleteObject(String name) throws IOException {

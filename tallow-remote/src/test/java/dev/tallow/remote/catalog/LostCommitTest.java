@@ -28,7 +28,7 @@ class LostCommitTest {
   void completeFulls(@TempDir Path directory) throws IOException {
     fixture = new RepositoryFixture(directory);
     fulls = List.of(fixture.completeFull(), fixture.completeFull());
-    while (fixture.list("catalog").stream().filter(entry -> !entry.name().endsWith(".copy")).count()
+    while (fixture.list("catalog").stream().filter(entry -> !entry.name().endsWith("copy")).count()
         != 3) {
       fixture.catalog.pin("pin", Duration.ofMinutes(1));
     }
@@ -98,9 +98,12 @@ class LostCommitTest {
 
     assertThat(catalog.pin("next", Duration.ofMinutes(1)).backups()).contains(incremental);
     assertThat(openCatalog().refresh().backups()).contains(incremental);
-    assertThat(fixture.list("catalog"))
-        .filteredOn(entry -> entry.name().endsWith(".copy"))
-        .hasSize(1);
+    // The commit before the checkpoint needs no copy.
+    assertThat(countObjects(".copy")).isEqualTo(countObjects(".commit") - 1);
+  }
+
+  private long countObjects(String suffix) throws IOException {
+    return fixture.list("catalog").stream().filter(entry -> entry.name().endsWith(suffix)).count();
   }
 
   @Test
@@ -112,7 +115,7 @@ class LostCommitTest {
     byte[] content = fixture.storage.objects().read(fixture.catalog.getDirectory() + "/" + name);
     deleteObject(name);
     deleteCommit(version);
-    deleteCommit(version - 1);
+    deleteCommitAndCopy(version - 1);
     openCatalog().pin("other", Duration.ofMinutes(1));
 
     fixture.storage.objects().create(fixture.catalog.getDirectory() + "/" + name, content);
@@ -130,7 +133,7 @@ class LostCommitTest {
     fixture.catalog.pin("pin", Duration.ofMinutes(1));
     long version = fixture.catalog.getVersion();
     openCatalog().setHold(new Controls.Hold(1, "audit"));
-    deleteCommit(version);
+    deleteCommitAndCopy(version);
     TenantRepository catalog = openCatalog();
 
     assertThatThrownBy(catalog::refresh).isInstanceOf(CorruptObjectException.class);
@@ -142,7 +145,7 @@ class LostCommitTest {
   void supersededCommitIsReported() throws IOException {
     fixture.catalog.pin("lost", Duration.ofMinutes(1));
     fixture.catalog.pin("superseded", Duration.ofMinutes(1));
-    deleteCommit(fixture.catalog.getVersion() - 1);
+    deleteCommitAndCopy(fixture.catalog.getVersion() - 1);
     TenantRepository catalog = openCatalog();
     assertThatThrownBy(catalog::refresh).isInstanceOf(CorruptObjectException.class);
 

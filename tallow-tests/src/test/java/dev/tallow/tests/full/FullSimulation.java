@@ -225,9 +225,14 @@ final class FullSimulation implements CaptureClock {
   }
 
   List<Cell> restoreTable(TenantCatalog catalog, Backup backup, String table) throws IOException {
+    return restoreTable(repositoryStorage, catalog, backup, table);
+  }
+
+  static List<Cell> restoreTable(
+      Storage storage, TenantCatalog catalog, Backup backup, String table) throws IOException {
     RestorePlan plan = Chains.planBackup(catalog.getTenant(), catalog.refresh(), backup.id());
     List<Cell> cells = new ArrayList<>();
-    try (TenantImage image = TenantImages.open(repositoryStorage, catalog, plan);
+    try (TenantImage image = TenantImages.open(storage, catalog, plan);
         CellCursor cursor = image.findTable(table).orElseThrow().read(KeyRange.ALL, plan.cut())) {
       for (Cell cell = cursor.next(); cell != null; cell = cursor.next()) {
         cells.add(cell);
