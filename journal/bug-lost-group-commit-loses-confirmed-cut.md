@@ -5,6 +5,7 @@
 - **Cause.** Each of those objects was the only one with its content.
 - **Fix.** Every commit and checkpoint of a group log has a second object. A reader uses it if the first is corrupt or unreadable, and recreates a missing one. The writer copies a commit outside its lock and before the receipts, together with any earlier commit that lacks a copy. A checkpoint is copied before the log is trimmed.
 - **Rollbacks.** A copy can arrive in an older repository. Its commit is recreated only if the pack is there too, or two later commits are.
+- **Also fixed.** A fold during a brief absence of the whole directory of packs recorded a lasting gap. Without the marker `active`, a fold that misses frames, and a relocation, now fail for 10 minutes first.
 - **Options.**
   - Rebuild the tails from the packs, with no further write. Idle ranges are in no pack, so every idle tenant would get a gap.
   - Copy after the receipts. That adds no age, but a killed server would leave a confirmed commit without a copy in about a fifth of the cases (computed).

@@ -205,6 +205,7 @@ public final class FoldScheduler {
           .readEncryptedFrame(log, location.pack(), location.entry())
           .ifPresent(bytes -> builder.addFrame(tailId, location.entry().number(), bytes));
     }
+    logs.requirePackDirectory(log);
     Pack pack = logs.storePack(log, builder, Pack.Kind.RELOCATED, tailId).pack();
     // The commit releases the shared packs. If an older copy without the new pack replaces the
     // store, either this check fails or the commit lacks the marker.

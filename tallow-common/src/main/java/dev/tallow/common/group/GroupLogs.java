@@ -221,6 +221,18 @@ public final class GroupLogs {
     return packs.hasObject(log, ACTIVE_MARKER);
   }
 
+  /** Precedes a decision that frames are lost. Fails while their whole directory may return. */
+  void requirePackDirectory(String log) throws IOException {
+    String directory = PackStore.getDirectory(log);
+    if (packs.hasObject(log, ACTIVE_MARKER)) {
+      failures.reset(directory);
+    } else if (!failures.recordFailure(directory)) {
+      throw new IOException(
+          "%s/%s is missing; put that directory back within %d minutes, or its frames count as lost"
+              .formatted(directory, ACTIVE_MARKER, FailureTimer.TIMEOUT.toMinutes()));
+    }
+  }
+
   /**
    * Whether {@code state}, the cached one, ends with frames that were never confirmed and cannot be
    * read: their commit arrived after a rollback. A writer copies a commit only after it has found

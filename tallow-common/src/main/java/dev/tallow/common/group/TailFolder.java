@@ -132,6 +132,9 @@ public final class TailFolder {
                 && !catalog.refreshAttachments(tail.tenant()).tails().contains(attachment))) {
           return Optional.empty();
         }
+        if (!scan.losses().isEmpty()) {
+          logs.requirePackDirectory(attachment.log());
+        }
         segments.addAll(buildSegments(tail, end.time(), scan));
         end = scan.end();
         isLast = tail.closed() && !scan.isPrefix();

@@ -190,9 +190,13 @@ class FrameReceiverTest {
   void readerNeverTakesLostFramesForAnIdleRange() throws IOException {
     sendWrite(0, 10);
     CatalogState state = catalog.getState();
-    new FileObjectStore(directory).delete("group-packs");
+    FileObjectStore files = new FileObjectStore(directory);
+    String marker = "group-packs/" + files.list("group-packs").get(0).name() + "/active";
+    files.delete("group-packs");
 
     assertThatThrownBy(() -> readWrites(state, 0, 10)).hasMessageContaining("cannot be read");
+    // Without the marker, a fold waits for the directory to return.
+    files.create(marker, new byte[0]);
     openOtherServer().open(TENANT).foldFrames();
     assertThatThrownBy(() -> readWrites(state, 0, 10)).hasMessageContaining("cannot be read");
   }

@@ -155,6 +155,40 @@ class GroupLogFaultTest extends GroupLogFixture {
   }
 
   @Test
+  void framesSurviveTemporarilyMissingPacks() throws Exception {
+    first.commitRound(10);
+    FoldScheduler scheduler =
+        new FoldScheduler(
+            second.logs,
+            first.writer.getLogName(),
+            second.catalog,
+            second.folder,
+            new FoldScheduler.Policy(Duration.ofMinutes(15), 1),
+            clock,
+            Runnable::run);
+
+    runWithoutDirectory(
+        PackStore.DIRECTORY,
+        () -> {
+          for (int count = 0; count < 4; count++) {
+            scheduler.foldDueTails();
+          }
+        });
+
+    assertThat(foldAndDescribe(ACME)).containsExactly("15");
+  }
+
+  @Test
+  void packsThatStayMissingBecomeAGap() throws Exception {
+    first.commitRound(10);
+    store.delete(PackStore.DIRECTORY);
+
+    runAfterTimeout(() -> second.folder.foldTenant(ACME));
+
+    assertThat(foldAndDescribe(ACME)).containsExactly("CORRUPTION (10, 20]");
+  }
+
+  @Test
   void packWriteThatHangsDoesNotDelayAnotherTenantsFrame() throws Exception {
     FutureTask<FrameReceipt> commit =
         new FutureTask<>(() -> first.commitFrame(BETA, createFrame(BETA, 10)));
