@@ -12,14 +12,12 @@ import dev.tallow.remote.receive.FrameReceiver;
 import dev.tallow.remote.receive.LogReceiver;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** The log of a promoted copy whose capture was registered while a server's clock was ahead. */
+/** The log of a promoted copy begins with a gap up to its captured id's time. */
 class BranchClockErrorTest {
   private RepositoryFixture fixture;
 
@@ -28,29 +26,16 @@ class BranchClockErrorTest {
     fixture = new RepositoryFixture(directory);
   }
 
+  /** A baseline's cut must follow the last gap, so a gap that ends in the future delays it. */
   @Test
   void logEndsWithItsFirstSegment() throws IOException {
-    assertLogEndsWithFirstSegment(Duration.ZERO);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "the first gap ends at the incarnation, which an unverified clock gave",
-      withExceptions = AssertionError.class)
-  void logEndsWithItsFirstSegmentAfterTheClockIsCorrected() throws IOException {
-    assertLogEndsWithFirstSegment(Duration.ofHours(1));
-  }
-
-  /** A baseline's cut must follow the last gap, so a gap that ends in the future delays it. */
-  private void assertLogEndsWithFirstSegment(Duration clockLead) throws IOException {
     var frames =
         new FrameReceiver(fixture.repository, "server", name -> true, fixture.clock, Runnable::run);
     var receiver =
         new LogReceiver(Site.REMOTE, fixture.repository, frames, fixture.clock, Runnable::run);
     TenantId branch = new TenantId("promoted", fixture.time.get());
     new Branches(fixture.repository).createOriginlessBranch(branch);
-    TenantId captured =
-        new TenantId(branch.name(), fixture.time.addAndGet(1_000) + clockLead.toMillis());
+    TenantId captured = new TenantId(branch.name(), fixture.time.addAndGet(1_000));
     long sealedTo = fixture.time.addAndGet(60_000);
 
     new BranchLog(fixture.repository, receiver)

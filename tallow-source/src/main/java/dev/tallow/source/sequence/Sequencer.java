@@ -244,7 +244,7 @@ public final class Sequencer implements CaptureClock {
     int offset = Hashing.murmur3_32_fixed().hashUnencodedChars(ownership.getSelf()).asInt();
     return new TenantState(
         new OpeningBarriers(tenant, shards),
-        new TenantIdentity(tenant, source, shards, this),
+        new TenantIdentity(tenant, source, shards, this, clock),
         new ModeRecord(source),
         new SealSchedule(offset));
   }

@@ -9,6 +9,7 @@ import dev.tallow.source.capture.WalSource;
 import dev.tallow.source.spool.SpoolState;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
+import java.time.InstantSource;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class TenantIdentity {
   private final WalSource source;
   private final Shards shards;
   private final CaptureClock captureClock;
+  private final InstantSource clock;
   private final RejoinedIdentity rejoinedIdentity;
   private @Nullable TenantId recordedTenant;
   private @Nullable Candidate candidate;
@@ -46,7 +48,13 @@ final class TenantIdentity {
 
   private record Candidate(TenantId tenant, long namespaceId, CaptureClock.Barrier barrier) {}
 
-  TenantIdentity(String name, WalSource source, Shards shards, CaptureClock captureClock) {
+  TenantIdentity(
+      String name,
+      WalSource source,
+      Shards shards,
+      CaptureClock captureClock,
+      InstantSource clock) {
+    this.clock = clock;
     this.name = name;
     this.source = source;
     this.shards = shards;
@@ -78,6 +86,8 @@ final class TenantIdentity {
         || queue.refresh().sealedTo() != sealedTo) {
       return false;
     }
+    // A new id is this process's time, and a promoted copy's log begins with a gap up to it.
+    source.verifyTime(clock.millis());
     if (droppedLater) {
       queue.register();
     } else if (!rejoinedIdentity.tryRestoreId(queue)) {

@@ -1,6 +1,7 @@
 package dev.tallow.source.sequence;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
 import com.google.common.reflect.Reflection;
 import dev.tallow.common.config.Settings;
@@ -44,6 +45,7 @@ class RejoinedIdentityTest {
   private long namespaceId = 1;
   private SiteRecord siteRecord;
   private long recordVersion;
+  private boolean isClockWrong;
   private TenantSpool queue;
   private TenantIdentity identity;
 
@@ -74,10 +76,14 @@ class RejoinedIdentityTest {
     CaptureClock captureClock =
         Reflection.newProxy(CaptureClock.class, (proxy, method, arguments) -> barrier);
     queue = new CappedSpool(storage, () -> settings, InstantSource.system()).open(TENANT.name());
-    identity = new TenantIdentity(TENANT.name(), source, shards, captureClock);
+    identity =
+        new TenantIdentity(TENANT.name(), source, shards, captureClock, InstantSource.system());
   }
 
-  private Object answerCall(String method, Object[] arguments) {
+  private Object answerCall(String method, Object[] arguments) throws IOException {
+    if (method.equals("verifyTime") && isClockWrong) {
+      throw new IOException("no other clock confirms this time");
+    }
     return switch (method) {
       case "hasTenant" -> true;
       case "getSiteRecords" -> siteRecords;
@@ -91,7 +97,7 @@ class RejoinedIdentityTest {
       case "recordTenantId" ->
           incarnationsByNamespaceId.put(
               (Long) arguments[1], ((TenantId) arguments[0]).incarnation());
-      case "recordShippedDrop" -> null;
+      case "recordShippedDrop", "verifyTime" -> null;
       default -> throw new UnsupportedOperationException(method);
     };
   }
@@ -117,6 +123,18 @@ class RejoinedIdentityTest {
     TimedOperation drop = new TimedOperation(DROP_TIME, new Operation.DropNamespace());
     queue.append(new Segment(0, DROP_TIME, List.of(), List.of(drop), null));
     namespaceId++;
+  }
+
+  @Test
+  void namespaceGetsNoIdFromAClockThatTheSiteContradicts() throws IOException {
+    isClockWrong = true;
+    assertThatIOException().isThrownBy(() -> runSteps(BARRIER_TIME));
+    assertThat(queue.refresh().tenant()).isNull();
+
+    isClockWrong = false;
+    runSteps(BARRIER_TIME);
+
+    assertThat(queue.refresh().tenant()).isNotNull();
   }
 
   @Test

@@ -69,7 +69,7 @@ class TenantIdentityTest {
     CaptureClock captureClock =
         Reflection.newProxy(CaptureClock.class, (proxy, method, arguments) -> passedBarrier);
     queue = new CappedSpool(storage, () -> settings, InstantSource.system()).open("a");
-    identity = new TenantIdentity("a", source, shards, captureClock);
+    identity = new TenantIdentity("a", source, shards, captureClock, InstantSource.system());
   }
 
   @Test
