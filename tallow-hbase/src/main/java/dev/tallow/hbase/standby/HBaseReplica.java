@@ -27,6 +27,7 @@ import dev.tallow.plugin.standby.StoreInventory;
 import dev.tallow.remote.standby.StagingTables;
 import dev.tallow.remote.standby.StandbyCluster;
 import dev.tallow.remote.standby.StandbyReplica;
+import dev.tallow.remote.standby.WalLossReader;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -51,7 +52,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A tenant's namespace at the remote HBase, as one epoch sees it. */
-final class HBaseReplica implements StandbyReplica {
+final class HBaseReplica implements StandbyReplica, WalLossReader {
   private static final Logger LOG = LoggerFactory.getLogger(HBaseReplica.class);
 
   private final Session session;
@@ -178,8 +179,7 @@ final class HBaseReplica implements StandbyReplica {
     Map<String, String> properties =
         new NamespaceAdapter(site.getConnection()).adaptForLoading(settings.properties());
     try (Admin admin = openAdmin()) {
-      NamespaceSettings adapted =
-          new NamespaceSettings(properties, settings.quotas(), settings.permissions());
+      var adapted = new NamespaceSettings(properties, settings.quotas(), settings.permissions());
       applySettings(DeferredSettings.deferSettings(admin, adapted), fence);
     }
   }
@@ -440,6 +440,11 @@ final class HBaseReplica implements StandbyReplica {
   @Override
   public void advanceMark(long expectedTime, long time) throws IOException {
     marks.advanceMark(tenant, fence.epoch(), expectedTime, time);
+  }
+
+  @Override
+  public long readWalLossTime() throws IOException {
+    return marks.readWalLossTime(namespace);
   }
 
   @Override

@@ -5,6 +5,7 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.work.LogStage;
 import dev.tallow.hbase.CellConverter;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.plugin.standby.WalLossNotice;
 import dev.tallow.remote.standby.StandbyCluster;
 import java.io.Closeable;
 import java.io.IOException;
@@ -53,6 +54,10 @@ final class MarkClient implements Closeable {
     }
     writes.sendItem(marks.createMarkPut(time), ROW_BYTES);
     LogStage.STEP_MARK.recordSince(startNanos);
+  }
+
+  long readWalLossTime(String namespace) throws IOException {
+    return WalLossNotice.parseTime(reads.sendItem(WalLossNotice.createGet(namespace), ROW_BYTES));
   }
 
   private List<Result> readRows(List<Get> gets) throws IOException {

@@ -49,6 +49,7 @@ record BlockSync(ClientProtocol nameNode) implements InvocationHandler {
       if (!condition.test(serverConfiguration.get())) {
         return;
       }
+      TrailerSyncWriter.enableSync();
       installProxy(CommonFSUtils.getRootDirFileSystem(serverConfiguration.get()));
       installProxy(CommonFSUtils.getWALFileSystem(serverConfiguration.get()));
     } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {

@@ -139,6 +139,7 @@ public final class CellBlockService {
     List<Outcome> outcomes = new ArrayList<>();
     Map<WAL, WalSync.Section> sections = new HashMap<>();
     Map<Integer, WalSync.Section> sectionsByIndex = new HashMap<>();
+    Map<Integer, WalLossDetector.Append> appendsByIndex = new HashMap<>();
     try {
       for (ByteBuffer input = ByteBuffer.wrap(request); input.hasRemaining(); ) {
         HRegion region = regionFinder.apply(BlockFields.readRegionName(input));
@@ -149,6 +150,8 @@ public final class CellBlockService {
         }
         WalSync.Section section = sections.computeIfAbsent(region.getWAL(), walSyncs::beginSection);
         Outcome outcome = section.isOpen() ? writeBlock(region, cells) : Outcome.DECLINED;
+        WalLossDetector.takeAppend()
+            .ifPresent(append -> appendsByIndex.put(outcomes.size(), append));
         if (outcome.status() == Status.WRITTEN) {
           section.addRegion(region);
           sectionsByIndex.put(outcomes.size(), section);
@@ -160,6 +163,12 @@ public final class CellBlockService {
               section.trySync().map(Outcome::ofFailure).ifPresent(e -> outcomes.set(index, e)));
     } finally {
       sections.values().forEach(WalSync.Section::close);
+    }
+    appendsByIndex.keySet().removeIf(index -> outcomes.get(index).status() != Status.WRITTEN);
+    try {
+      WalLossDetector.recordAppends(appendsByIndex.values());
+    } catch (IOException e) {
+      appendsByIndex.keySet().forEach(index -> outcomes.set(index, Outcome.ofFailure(e)));
     }
     return outcomes;
   }

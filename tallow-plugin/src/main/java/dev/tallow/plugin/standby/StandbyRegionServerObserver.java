@@ -39,6 +39,7 @@ public final class StandbyRegionServerObserver
       DataNodeExclusion.disableCacheByDefault(server.getConfiguration());
       if (PluginLinkage.findFault(getClass()).isEmpty()) {
         SplitOutputWriter.installWriter(server.getConfiguration());
+        TrailerSyncWriter.installWriter(server.getConfiguration());
         BlockSync.enableAtRemoteSite(server::getConfiguration);
         services = (RegionServerServices) server;
       }

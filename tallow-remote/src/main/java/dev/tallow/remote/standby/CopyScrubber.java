@@ -29,6 +29,9 @@ final class CopyScrubber {
   private final StandbyContext context;
   private final NavigableMap<String, Failure> failuresByTable = new ConcurrentSkipListMap<>();
 
+  /** The last {@link WalLossReader#readWalLossTime} after which every table has answered. */
+  private long scrubbedWalLossTime;
+
   private enum Kind {
     /** A region gave no reply. One such scrub is routine when a RegionServer dies. */
     UNANSWERED_ONCE,
@@ -136,6 +139,28 @@ final class CopyScrubber {
       throw new IOException(describeFailure(failure));
     }
     return true;
+  }
+
+  /**
+   * Scrubs the copy if a region has announced a lost WAL, so that no step reports it as current.
+   * Returns whether a table became stale, and throws if one does not answer.
+   */
+  boolean maybeScrubAfterWalLoss(StandbyState standby, WalLossReader replica) throws IOException {
+    long lossTime = replica.readWalLossTime();
+    if (lossTime == scrubbedWalLossTime) {
+      return false;
+    }
+    scrubTables(standby);
+    if (maybeCondemnTables(standby)) {
+      return true;
+    }
+    for (Map.Entry<String, Failure> failure : failuresByTable.entrySet()) {
+      if (failure.getValue().kind() != Kind.UNAVAILABLE) {
+        throw new IOException(describeFailure(failure));
+      }
+    }
+    scrubbedWalLossTime = lossTime;
+    return false;
   }
 
   /** Returns whether a table became stale, which leaves the copy without a sync point. */

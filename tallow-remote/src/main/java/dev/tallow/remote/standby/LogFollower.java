@@ -27,6 +27,7 @@ final class LogFollower {
   private final FencedCopy copy;
   private final JobWorker worker;
   private final JobCoordinator jobs;
+  private final CopyScrubber scrubber;
 
   private @Nullable CarriedBounds carriedBounds;
 
@@ -38,6 +39,7 @@ final class LogFollower {
     this.copy = copy;
     this.worker = worker;
     this.jobs = jobs;
+    this.scrubber = new CopyScrubber(context);
   }
 
   /** Whether the log that is not applied yet is in memory, and changes only cells. */
@@ -58,6 +60,10 @@ final class LogFollower {
    * may be ready.
    */
   boolean applyLog(CatalogState state, Step step, long reach) throws IOException {
+    if (copy.getReplica() instanceof WalLossReader replica
+        && scrubber.maybeScrubAfterWalLoss(state.standby(), replica)) {
+      return true;
+    }
     if (lacksFrames(state, step)) {
       context.frames().awaitRunningCommit();
     }

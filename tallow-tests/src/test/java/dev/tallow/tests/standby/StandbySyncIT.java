@@ -196,6 +196,12 @@ class StandbySyncIT {
   }
 
   @Test
+  @Order(1)
+  void lostWalReloadsItsTableAndACrashDoesNot() throws Exception {
+    new LostWalCase(FIXTURE).checkCrashes();
+  }
+
+  @Test
   @Order(2)
   void p4HoldsWhileRemoteProcessesPauseAndDie() throws Exception {
     DevCluster cluster = FIXTURE.getCluster();
