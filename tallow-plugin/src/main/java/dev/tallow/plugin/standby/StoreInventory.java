@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.apache.hadoop.conf.Configuration;
+import org.apache.hadoop.fs.ChecksumException;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -26,6 +27,9 @@ import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.apache.hadoop.hbase.util.FSTableDescriptors;
+import org.apache.hadoop.hdfs.BlockMissingException;
+import org.apache.hadoop.hdfs.CannotObtainBlockLengthException;
+import org.slf4j.LoggerFactory;
 
 /**
  * The stored list of the files that one store must have. HBase opens whatever it finds in a store's
@@ -107,7 +111,10 @@ public final class StoreInventory {
   public static Optional<String> findRecordedLoss(Configuration configuration, TableName table)
       throws IOException {
     Path marker = new Path(getDirectory(configuration, table), LOSS_MARKER);
-    return readText(marker.getFileSystem(configuration), marker);
+    return readText(
+        marker.getFileSystem(configuration),
+        marker,
+        "loss marker %s cannot be read".formatted(marker));
   }
 
   /** Marks the whole table, so that the mark also covers the successors of a split or merge. */
@@ -124,10 +131,13 @@ public final class StoreInventory {
             .collect(Collectors.joining()));
   }
 
-  /** Returns the expiry time of each listed file. A crash during a write only omits files. */
+  /**
+   * Returns the expiry time of each listed file. A crash during a write only omits files, as does
+   * the loss of the list's block. The store's next opening lists them again.
+   */
   Map<String, Long> readFiles() throws IOException {
     Map<String, Long> expiryByFile = new TreeMap<>();
-    LINE.matcher(readText(fileSystem, path).orElse(""))
+    LINE.matcher(readText(fileSystem, path, "").orElse(""))
         .results()
         .forEach(line -> expiryByFile.put(line.group(1), Long.parseLong(line.group(2))));
     return expiryByFile;
@@ -283,11 +293,16 @@ public final class StoreInventory {
     }
   }
 
-  private static Optional<String> readText(FileSystem fileSystem, Path file) throws IOException {
+  /** Returns {@code unreadableText} if the file exists and no DataNode has its content. */
+  private static Optional<String> readText(FileSystem fileSystem, Path file, String unreadableText)
+      throws IOException {
     try (var input = fileSystem.open(file)) {
       return Optional.of(new String(input.readAllBytes(), StandardCharsets.UTF_8));
     } catch (FileNotFoundException e) {
       return Optional.empty();
+    } catch (BlockMissingException | CannotObtainBlockLengthException | ChecksumException e) {
+      LoggerFactory.getLogger(StoreInventory.class).warn("Cannot read {}", file, e);
+      return Optional.of(unreadableText);
     }
   }
 }
