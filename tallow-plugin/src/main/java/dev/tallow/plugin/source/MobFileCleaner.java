@@ -13,16 +13,20 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.Cell;
 import org.apache.hadoop.hbase.ScheduledChore;
 import org.apache.hadoop.hbase.backup.HFileArchiver;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptor;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.io.hfile.HFile;
+import org.apache.hadoop.hbase.io.hfile.HFileInfo;
+import org.apache.hadoop.hbase.io.hfile.HFileScanner;
 import org.apache.hadoop.hbase.master.MasterServices;
 import org.apache.hadoop.hbase.mob.MobConstants;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HStoreFile;
 import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.apache.hadoop.hbase.util.FSUtils;
@@ -156,7 +160,7 @@ final class MobFileCleaner {
   private static Collection<String> readReferences(Configuration configuration, Path file)
       throws IOException {
     try (HFile.Reader reader = StoreFileContent.openReader(configuration, file)) {
-      return listReferences(reader);
+      return listReferences(configuration, reader);
     } catch (FileNotFoundException e) {
       if (file.getFileSystem(configuration).exists(file)) {
         // The target of this link or reference has moved.
@@ -167,16 +171,35 @@ final class MobFileCleaner {
     }
   }
 
-  static Collection<String> listReferences(HFile.Reader reader) throws IOException {
+  /** A file has no list if Tallow has restored it, or if its family became a MOB family later. */
+  static Collection<String> listReferences(Configuration configuration, HFile.Reader reader)
+      throws IOException {
     byte[] references = reader.getHFileInfo().get(HStoreFile.MOB_FILE_REFS);
     if (references != null) {
       return MobUtils.deserializeMobFileRefs(references).build().values();
     }
-    if (!reader.getHFileInfo().containsKey(HStoreFile.BULKLOAD_TASK_KEY)) {
-      throw new IOException(
-          "store file %s does not list its MOB files".formatted(reader.getPath()));
+    // A reference is a cell with a tag.
+    byte[] maxTagsLength = reader.getHFileInfo().get(HFileInfo.MAX_TAGS_LEN);
+    return maxTagsLength == null
+            || Bytes.toInt(maxTagsLength) == 0
+            || reader.getHFileInfo().containsKey(HStoreFile.BULKLOAD_TASK_KEY)
+        ? List.of()
+        : scanReferences(configuration, reader);
+  }
+
+  private static Set<String> scanReferences(Configuration configuration, HFile.Reader reader)
+      throws IOException {
+    Set<String> names = new HashSet<>();
+    try (HFileScanner scanner =
+        reader.getScanner(configuration, /* cacheBlocks= */ false, /* pread= */ true)) {
+      for (boolean hasCell = scanner.seekTo(); hasCell; hasCell = scanner.next()) {
+        Cell cell = scanner.getCell();
+        if (MobUtils.isMobReferenceCell(cell) && MobUtils.hasValidMobRefCellValue(cell)) {
+          names.add(MobUtils.getMobFileName(cell));
+        }
+      }
     }
-    return List.of();
+    return names;
   }
 
   static List<FileStatus> listFiles(FileSystem fileSystem, Path directory) throws IOException {

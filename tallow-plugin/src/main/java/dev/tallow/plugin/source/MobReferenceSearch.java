@@ -145,7 +145,7 @@ final class MobReferenceSearch {
                 regionAndFile.getSecond())
             .getAvailablePath(fileSystem);
     try (HFile.Reader reader = HFile.createReader(fileSystem, file, configuration)) {
-      return MobFileCleaner.listReferences(reader);
+      return MobFileCleaner.listReferences(configuration, reader);
     }
   }
 }

@@ -2,7 +2,7 @@ package dev.tallow.plugin.source;
 
 import dev.tallow.plugin.ProcessorWriteCounter;
 import java.io.IOException;
-import java.util.Set;
+import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.hadoop.hbase.coprocessor.ObserverContext;
 import org.apache.hadoop.hbase.coprocessor.RegionCoprocessorEnvironment;
@@ -15,22 +15,24 @@ abstract class ProcessorHooks extends ReadHooks {
   /** Null until the region has opened. */
   volatile @Nullable ServerRecorder recorder;
 
-  /** The threads whose processor has mutations, and has not logged them yet. */
-  private final Set<Thread> unloggedWriters = ConcurrentHashMap.newKeySet();
+  private final HRegion region;
+
+  /** The region's write point, by each thread whose processor has mutations that are not logged. */
+  private final Map<Thread, Long> unloggedWriters = new ConcurrentHashMap<>();
 
   ProcessorHooks(HRegion region) {
     super(region);
-    ProcessorWriteCounter.addListener(
-        region, ProcessorHooks.class, () -> beginProcessorWrite(region));
+    this.region = region;
+    ProcessorWriteCounter.addListener(region, ProcessorHooks.class, this::beginProcessorWrite);
   }
 
   abstract void runIfEnabled(Hook hook);
 
   abstract void recordLoss(String cause);
 
-  private void beginProcessorWrite(HRegion region) throws IOException {
+  private void beginProcessorWrite() throws IOException {
     RegionFence.checkEdit(recorder, region);
-    unloggedWriters.add(Thread.currentThread());
+    unloggedWriters.put(Thread.currentThread(), region.getMVCC().getWritePoint());
   }
 
   /** Must run before the WAL append of each edit. */
@@ -38,14 +40,19 @@ abstract class ProcessorHooks extends ReadHooks {
     unloggedWriters.remove(Thread.currentThread());
   }
 
-  /** Runs before the processor's caller can acknowledge the write. */
+  /**
+   * Runs before the processor's caller can acknowledge the write. An unchanged write point proves
+   * that the processor was refused before it applied a cell.
+   */
   @Override
   public void postCloseRegionOperation(
       ObserverContext<RegionCoprocessorEnvironment> context, Region.Operation operation) {
-    if (unloggedWriters.contains(Thread.currentThread())
-        && ProcessorWriteCounter.isClosingProcessor()) {
+    Long writePoint = unloggedWriters.get(Thread.currentThread());
+    if (writePoint != null && ProcessorWriteCounter.isClosingProcessor()) {
       unloggedWriters.remove(Thread.currentThread());
-      runIfEnabled(() -> recordLoss("a row processor wrote cells without a WAL edit"));
+      if (writePoint != region.getMVCC().getWritePoint()) {
+        runIfEnabled(() -> recordLoss("a row processor wrote cells without a WAL edit"));
+      }
     }
   }
 }

@@ -14,7 +14,11 @@ import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.FileUtil;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.hbase.ArrayBackedTag;
+import org.apache.hadoop.hbase.Cell;
+import org.apache.hadoop.hbase.KeyValue;
 import org.apache.hadoop.hbase.TableName;
+import org.apache.hadoop.hbase.TagType;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.ColumnFamilyDescriptorBuilder;
 import org.apache.hadoop.hbase.client.Get;
@@ -22,11 +26,14 @@ import org.apache.hadoop.hbase.client.Put;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.client.TableDescriptor;
 import org.apache.hadoop.hbase.io.HFileLink;
+import org.apache.hadoop.hbase.io.hfile.HFile;
+import org.apache.hadoop.hbase.io.hfile.HFileContextBuilder;
 import org.apache.hadoop.hbase.mob.MobFileCache;
 import org.apache.hadoop.hbase.mob.MobFileCleanupUtil;
 import org.apache.hadoop.hbase.mob.MobUtils;
 import org.apache.hadoop.hbase.regionserver.HRegion;
 import org.apache.hadoop.hbase.regionserver.HRegionFileSystem;
+import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.EnvironmentEdgeManager;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -89,6 +96,33 @@ class MobFileCleanerTest {
     fileSystem.delete(storeFile, /* recursive= */ false);
     cleaner.cleanFamily(table, table.getColumnFamily(KEY));
     assertThat(listMobFiles()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void storeFileWithoutAListKeepsOnlyTheFilesOfItsCells(boolean hasReference) throws IOException {
+    replaceRegion();
+    Cell cell = new KeyValue(KEY, KEY, KEY, KEY);
+    if (hasReference) {
+      byte[] name = Bytes.toBytes(listMobFiles().get(0).getName());
+      cell =
+          MobUtils.createMobRefCell(
+              cell,
+              name,
+              new ArrayBackedTag(TagType.MOB_TABLE_NAME_TAG_TYPE, table.getTableName().getName()));
+    }
+    fileSystem.delete(storeFile, /* recursive= */ false);
+    try (HFile.Writer writer =
+        HFile.getWriterFactoryNoCache(configuration)
+            .withPath(fileSystem, storeFile)
+            .withFileContext(new HFileContextBuilder().withIncludesTags(true).build())
+            .create()) {
+      writer.append(cell);
+    }
+
+    new MobFileCleaner(configuration).cleanFamily(table, table.getColumnFamily(KEY));
+
+    assertThat(listMobFiles()).hasSize(hasReference ? 1 : 0);
   }
 
   /** A clone of a clone has a link to a link. */

@@ -1,10 +1,13 @@
 package dev.tallow.plugin.source;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import java.io.IOException;
 import java.time.Duration;
+import org.apache.hadoop.hbase.regionserver.RowProcessor;
 import org.junit.jupiter.api.Test;
 
 /** The losses that {@code processRowsWithLocks} causes. */
@@ -29,6 +32,26 @@ class UnloggedProcessorTest extends LoggedRegionFixture {
 
     assertNoLoss();
     assertThat(region.getWriteRequestsCount()).isEqualTo(2);
+  }
+
+  @Test
+  @SuppressWarnings("deprecation")
+  void processorThatRefusesItsWriteIsNoLoss() throws IOException {
+    openRegion(1);
+    RowProcessor<?, ?> processor = RowProcessorFenceTest.createProcessor(true, true);
+    RowProcessor<?, ?> refusing =
+        Reflection.newProxy(
+            RowProcessor.class,
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("preBatchMutate")) {
+                throw new IOException("refused");
+              }
+              return method.invoke(processor, arguments);
+            });
+
+    assertThatThrownBy(() -> region.processRowsWithLocks(refusing, -1, 0, 0)).hasMessage("refused");
+
+    assertNoLoss();
   }
 
   private void runProcessor(boolean putsCell, boolean logsCell) throws IOException {
