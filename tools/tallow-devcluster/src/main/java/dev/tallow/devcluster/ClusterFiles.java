@@ -45,6 +45,11 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     return directory.resolve("conf").resolve(site.toString());
   }
 
+  /** Returns the configuration with which servers reach the source through the link. */
+  Path getProxiedSourceConfig() {
+    return directory.resolve("conf/proxied-source");
+  }
+
   Path getDataDirectory(Node node) {
     return directory.resolve("data").resolve(node.getName());
   }
@@ -138,6 +143,9 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
     for (Site site : Site.values()) {
       writeSiteConfig(site);
     }
+    if (spec.hasProxiedSource()) {
+      writeProxiedSourceConfig();
+    }
     Files.createDirectories(getHBaseLib());
     for (Path jar : installation.listDependencies("plugin")) {
       linkOrCopy(jar, getHBaseLib().resolve(jar.getFileName()));
@@ -225,6 +233,14 @@ record ClusterFiles(Path directory, ClusterSpec spec) {
             "maxSessionTimeout=120000",
             "maxClientCnxns=0",
             "preAllocSize=4096"));
+  }
+
+  private void writeProxiedSourceConfig() throws IOException {
+    Map<String, String> properties = SiteProperties.buildHdfsProperties(this, Site.SOURCE);
+    properties.putAll(SiteProperties.buildHBaseProperties(this, Site.SOURCE));
+    properties.putAll(SourceRoute.getClientProperties());
+    writeXml(
+        Files.createDirectories(getProxiedSourceConfig()).resolve("hbase-site.xml"), properties);
   }
 
   private static void writeXml(Path file, Map<String, String> properties) throws IOException {

@@ -26,6 +26,7 @@ public final class ClusterSpec {
   private @Nullable Double lossPercent;
   private boolean pluginEnabled = true;
   private boolean hbaseProxied;
+  private boolean sourceProxied;
   private boolean https;
   private boolean c2Disabled;
   private boolean g1Enabled;
@@ -171,6 +172,19 @@ public final class ClusterSpec {
   public ClusterSpec withoutTallow() {
     hbaseProxied = true;
     return withoutPlugin().withAgents(0).withServers(0);
+  }
+
+  /**
+   * Also forwards the servers' connections to the source's ZooKeeper, HBase and HDFS through the
+   * link. It has no effect on a cluster of several hosts.
+   */
+  public ClusterSpec withProxiedSource() {
+    sourceProxied = true;
+    return this;
+  }
+
+  boolean hasProxiedSource() {
+    return sourceProxied && !isMultiHost();
   }
 
   /** Serves the APIs over HTTPS, as a cluster on several hosts always does. */

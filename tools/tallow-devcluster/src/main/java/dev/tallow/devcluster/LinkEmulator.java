@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,9 @@ public final class LinkEmulator {
           toSource,
           toRemote);
     }
+    if (files.spec().hasProxiedSource()) {
+      forwardSourceNodes();
+    }
     for (Node node : files.spec().listProxiedHBaseNodes()) {
       new LinkProxy(node.getProxiedHBasePort(), node.port(), toRemote, toSource);
     }
@@ -87,6 +91,23 @@ public final class LinkEmulator {
           }
         });
     control.start();
+  }
+
+  private void forwardSourceNodes() throws IOException {
+    for (Role role :
+        List.of(Role.ZOOKEEPER, Role.NAMENODE, Role.DATANODE, Role.MASTER, Role.REGIONSERVER)) {
+      for (Node node : files.spec().listNodes(Site.SOURCE, role)) {
+        // A DataNode's second port reports the length of a block that is being written.
+        int lastPort = role == Role.DATANODE ? node.port() + 1 : node.port();
+        for (int port = node.port(); port <= lastPort; port++) {
+          new LinkProxy(
+              new InetSocketAddress(SourceRoute.PROXY_HOST, port),
+              new InetSocketAddress(node.host(), port),
+              toSource,
+              toRemote);
+        }
+      }
+    }
   }
 
   private static void sendResponse(HttpExchange exchange, byte[] body) throws IOException {

@@ -27,7 +27,16 @@ record NodeCommands(Installation installation, ClusterFiles files) {
   List<String> buildCommand(Node node) throws IOException {
     List<String> command = buildJvmCommand(node);
     command.addAll(getMainArguments(node));
+    if (usesSourceRoute(node)) {
+      command.add("--set=source.hbase-config=" + files.getProxiedSourceConfig());
+    }
     return command;
+  }
+
+  private boolean usesSourceRoute(Node node) {
+    return node.role() == Role.SERVER
+        && files.spec().hasProxiedSource()
+        && !files.spec().getSettings().containsKey("source.hbase-config");
   }
 
   private List<String> buildJvmCommand(Node node) throws IOException {
@@ -97,6 +106,9 @@ record NodeCommands(Installation installation, ClusterFiles files) {
         classpath.add(copyIfRebuildable(jar));
       }
       classpath.addAll(files.spec().listCodecJars());
+      if (usesSourceRoute(node)) {
+        classpath.add(copyIfRebuildable(installation.getJar("devcluster")));
+      }
       return classpath;
     }
     classpath.add(files.getSiteConfig(node.site()).toString());

@@ -87,6 +87,7 @@ final class SpecOptions {
         new ClusterSpec()
             .withPortBase(portBase)
             .withLinkMbps(linkMbps)
+            .withProxiedSource()
             .withAgents(agentCount)
             .withServers(serverCount);
     for (Site site : Site.values()) {
