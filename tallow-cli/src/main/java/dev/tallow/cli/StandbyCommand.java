@@ -163,7 +163,11 @@ final class StandbyCommand {
           } catch (RefusedException e) {
             refusals.add(Failures.describeFailure(e));
           } catch (IOException e) {
-            refusals.add("tenant %s: %s".formatted(name, Failures.describeFailure(e)));
+            String advice =
+                dryRun.isSet
+                    ? ""
+                    : "; the source may already be writable. Repeat the command, without --offline if servers are running";
+            refusals.add("tenant %s: %s%s".formatted(name, Failures.describeFailure(e), advice));
           }
         }
       }

@@ -1,5 +1,6 @@
 package dev.tallow.cli;
 
+import com.google.common.base.Stopwatch;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.primary.Site;
 import dev.tallow.rpc.api.ApiClient;
@@ -21,6 +22,10 @@ final class SwitchoverRun {
   static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
   private static final String PATH = "/v1/tenants/%s/standby/switchover";
 
+  /** The servers cancel an activation 5 s after the timeout, and must then undo the drain. */
+  private static final Duration CANCELLATION_TIMEOUT = Duration.ofSeconds(20);
+
+  private final Stopwatch stopwatch = Stopwatch.createStarted();
   private final Map<String, SwitchoverView> views = new TreeMap<>();
   private final Subcommand command;
   private final Site target;
@@ -42,7 +47,7 @@ final class SwitchoverRun {
     this.failures = failures;
   }
 
-  /** Returns once each has ended. */
+  /** Returns once each has ended, or is overdue. */
   void switchTenants(List<String> tenants) throws IOException, InterruptedException {
     List<String> pending = new ArrayList<>(tenants);
     try {
@@ -65,7 +70,8 @@ final class SwitchoverRun {
   }
 
   boolean hasFailed() {
-    return views.values().stream().anyMatch(view -> view.state() == State.CANCELLED);
+    return !dryRun.isSet
+        && views.values().stream().anyMatch(view -> view.state() != State.COMPLETE);
   }
 
   /** Returns the exit code. */
@@ -84,6 +90,13 @@ final class SwitchoverRun {
         failures.add(
             "the switchover of tenant %s was cancelled, and the %s site is primary: %s"
                 .formatted(view.tenant(), view.primarySite(), view.message()));
+      } else if (!view.state().hasEnded() && !dryRun.isSet) {
+        failures.add(
+            "the switchover of tenant %s has not ended by its timeout, and goes on; it was last %s%s. Run this command again to wait for it. If a site is lost, run 'tallow standby promote %1$s --to SITE' for the other"
+                .formatted(
+                    view.tenant(),
+                    view.state(),
+                    view.message() == null ? "" : ": " + view.message()));
       }
     }
     command.print(views.values(), () -> dryRun.getPrefix() + table);
@@ -121,7 +134,7 @@ final class SwitchoverRun {
             PATH + "?to=%s&timeout=%s&dry_run=%s",
             name,
             target,
-            timeout.toMillis() + "ms",
+            Math.max(1, timeout.minus(stopwatch.elapsed()).toMillis()) + "ms",
             dryRun.isSet);
     views.put(
         name,
@@ -137,24 +150,48 @@ final class SwitchoverRun {
       new Poller(null)
           .poll(
               () -> {
-                for (SwitchoverView known : listPending()) {
-                  SwitchoverView view =
-                      api.get(ApiClient.formatPath(PATH, known.tenant()), SwitchoverView.class);
-                  if (!Objects.equals(view.deadline(), known.deadline())) {
-                    throw new RefusedException(
-                        "another request has replaced the switchover of tenant %s; run 'tallow status %1$s'"
-                            .formatted(known.tenant()));
+                try {
+                  refreshViews(api);
+                } catch (IOException | ApiException e) {
+                  if (!hasElapsed(timeout)) {
+                    throw e;
                   }
-                  views.put(known.tenant(), view);
+                  failures.add(e.getMessage());
+                  return Optional.of(views);
                 }
                 List<SwitchoverView> pending = listPending();
                 pending.stream()
                     .findFirst()
                     .ifPresent(first -> progress.update(describeProgress(first, pending.size())));
-                return pending.isEmpty() ? Optional.of(views) : Optional.empty();
+                return pending.stream().allMatch(this::isOverdue)
+                    ? Optional.of(views)
+                    : Optional.empty();
               },
               () -> "");
     }
+  }
+
+  private void refreshViews(ApiClient api) throws IOException, InterruptedException {
+    for (SwitchoverView known : listPending()) {
+      SwitchoverView view =
+          api.get(ApiClient.formatPath(PATH, known.tenant()), SwitchoverView.class);
+      if (!Objects.equals(view.deadline(), known.deadline())) {
+        throw new RefusedException(
+            "another request has replaced the switchover of tenant %s; run 'tallow status %1$s'"
+                .formatted(known.tenant()));
+      }
+      views.put(known.tenant(), view);
+    }
+  }
+
+  /** An activation without a failure reopens as many regions as the drain, which has fitted. */
+  private boolean isOverdue(SwitchoverView view) {
+    boolean isActivating = view.state() == State.ACTIVATING && view.message() == null;
+    return hasElapsed(isActivating ? timeout.multipliedBy(2) : timeout);
+  }
+
+  private boolean hasElapsed(Duration limit) {
+    return stopwatch.elapsed().compareTo(limit.plus(CANCELLATION_TIMEOUT)) > 0;
   }
 
   private List<SwitchoverView> listPending() {

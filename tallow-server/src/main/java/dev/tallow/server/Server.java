@@ -133,7 +133,7 @@ public final class Server {
 
     DrainRunner.start(context, drains, handlers, sealsBySite);
     LoadHandlers.register(handlers, standbys.getAgentLoads(), storage, returnBudget);
-    BranchService branches = BranchService.start(context, repository, standby, handlers);
+    BranchService branches = BranchService.start(context, repository, standby, drains, handlers);
     DirectFences.start(context, standbys.getClusters(), drains, branches);
     List<Route> recoveryRoutes =
         new ArrayList<>(
@@ -141,12 +141,18 @@ public final class Server {
                 context, repository, promotions, store.keys(), standbys, restores.getRestores()));
     recoveryRoutes.addAll(
         daemon.register(new RevertService(context, returnBudget, seals)).listRoutes());
-    recoveryRoutes.addAll(
-        PrimaryService.start(context, repository, standbys, sealsBySite).listRoutes(promotions));
+    var primaries = PrimaryService.start(context, repository, standbys, promotions, sealsBySite);
+    recoveryRoutes.addAll(primaries.listRoutes());
     ApiServer api =
         daemon.register(
             ServerApi.start(
-                context, repository, restores, promotions, sealsBySite, recoveryRoutes));
+                context,
+                repository,
+                restores,
+                promotions,
+                primaries.createLostTermCheck(),
+                sealsBySite,
+                recoveryRoutes));
     startMonitors(context, membership, link, api);
   }
 

@@ -48,6 +48,20 @@ public record HBasePromotedCopies(HBaseSite site, HBaseStandby standby) implemen
     return holders;
   }
 
+  /** Lists the tenant ids of the copies that are neither promoted nor frozen. */
+  public List<TenantId> listStandbys() throws IOException {
+    List<TenantId> holders = new ArrayList<>();
+    try (Admin admin = site.getConnection().getAdmin()) {
+      for (NamespaceDescriptor namespace : admin.listNamespaceDescriptors()) {
+        Fence fence = Fence.find(namespace);
+        if (fence != null && !fence.promoted() && HBaseStandby.parseFrozenBranch(namespace) == 0) {
+          holders.add(new TenantId(namespace.getName(), fence.incarnation()));
+        }
+      }
+    }
+    return holders;
+  }
+
   @Override
   public OptionalInt countTables(String namespace) throws IOException {
     try (Admin admin = site.getConnection().getAdmin()) {

@@ -254,7 +254,7 @@ public final class Branches {
         state.controls().getFencing().findOfflinePeriod(cut).orElse(null);
     if (period != null) {
       throw new RefusedException(
-          "the cuts of tenant %s from %s to %s lack the writes that the source took after its offline promotion; choose another time, or have the operator restore %s for the remote site's rows"
+          "the cuts of tenant %s from %s to %s lack the writes of a site that was promoted offline, or while the repository was full; choose another time, or have the operator restore %s for the other site's rows"
               .formatted(
                   tenant.name(),
                   Instant.ofEpochMilli(period.from()),

@@ -1,18 +1,21 @@
 package dev.tallow.remote.branch;
 
 import com.google.common.base.Throwables;
+import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.store.ObjectStore;
 import dev.tallow.common.store.Storage;
 import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogMachine;
 import dev.tallow.remote.catalog.CatalogState;
+import dev.tallow.remote.catalog.CatalogUpdate;
 import dev.tallow.remote.catalog.Divergences;
 import dev.tallow.remote.catalog.Repository;
-import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.catalog.TenantRepository;
+import dev.tallow.remote.primary.OverflowTerms;
+import dev.tallow.remote.primary.TermChanges;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
@@ -73,32 +76,35 @@ public final class OverflowPromotions {
     if (overflow == null || storedNames.isEmpty()) {
       return Optional.empty();
     }
-    StandbyState base = repository.open(tenant).getRecent().standby();
+    CatalogState base = repository.open(tenant).getRecent();
     if (!storedNames.contains(formatName(tenant, base))) {
       return Optional.empty();
     }
     OpenLog log = openLog(overflow, tenant, base);
-    return log.catalog().log().getRecent().state().standby().promotionRequested()
+    CatalogState state = log.catalog().log().getRecent().state();
+    return state.standby().promotionRequested() || state.controls().primary() != null
         ? Optional.of(log)
         : Optional.empty();
   }
 
-  private OpenLog openLog(Storage storage, TenantId tenant, StandbyState base) {
+  private OpenLog openLog(Storage storage, TenantId tenant, CatalogState base) {
     return logsByName.computeIfAbsent(
         formatName(tenant, base),
         name -> {
           var catalog =
               new OverflowCatalog(
                   repository.open(tenant),
-                  base,
-                  storage.logs().open(DIRECTORY + "/" + name, CatalogMachine.INSTANCE));
+                  base.standby(),
+                  base.controls().primary(),
+                  storage.logs().open(DIRECTORY + "/" + name, CatalogMachine.INSTANCE),
+                  repository.open(tenant).getClock());
           return new OpenLog(catalog, catalog.createView());
         });
   }
 
-  private static String formatName(TenantId tenant, StandbyState base) {
-    return UUID.nameUUIDFromBytes(
-            (tenant + ":" + OverflowCatalog.formatPosition(base)).getBytes(StandardCharsets.UTF_8))
+  private static String formatName(TenantId tenant, CatalogState base) {
+    String position = OverflowCatalog.formatPosition(base.standby(), base.controls().primary());
+    return UUID.nameUUIDFromBytes((tenant + ":" + position).getBytes(StandardCharsets.UTF_8))
         .toString();
   }
 
@@ -106,27 +112,49 @@ public final class OverflowPromotions {
   public void requestPromotion(TenantId tenant, Request request) throws IOException {
     Optional<OpenLog> log = findLog(tenant);
     if (log.isPresent()) {
-      request.commitTo(log.get().view());
+      commitToOverflow(request, log.get());
       return;
     }
     TenantRepository stored = repository.open(tenant);
     try {
-      StandbyState previous = stored.refresh().standby();
+      CatalogState previous = stored.refresh();
       request.commitTo(stored);
-      if (previous.promotionRequested() && !previous.isFinal()) {
+      if (previous.controls().findPendingSwitchover().isPresent()
+          || (previous.standby().promotionRequested() && !previous.standby().isFinal())) {
         // The repeated request has committed nothing, so it cannot show a lack of space.
         stored.commit(
             update -> update.add(new CatalogChange.SetStandby(update.getState().standby())));
       }
     } catch (IOException e) {
       requireLackOfSpace(e);
-      StandbyState base = stored.refresh().standby();
-      if (overflow == null || base.isFinal()) {
+      CatalogState base = stored.refresh();
+      if (overflow == null || base.standby().isFinal()) {
         throw e;
       }
-      request.commitTo(openLog(overflow, tenant, base).view());
+      commitToOverflow(request, openLog(overflow, tenant, base));
       storedNames.add(formatName(tenant, base));
       stored.getStorage().notifications().publish(TOPIC);
+    }
+  }
+
+  /** No log reaches a full repository, so the promotion does not try a switchover first. */
+  private static void commitToOverflow(Request request, OpenLog log) throws IOException {
+    request.commitTo(log.view());
+    if (log.catalog().baseRecord() != null) {
+      log.view()
+          .commit(
+              update ->
+                  TermChanges.updateSwitchover(
+                      update, pending -> pending.withForcedDeadline(update.getTime() - 1)));
+    }
+  }
+
+  /** Throws {@link RefusedException} while the repository lacks the tenant's present roles. */
+  public void requireNoOverflow(TenantId tenant) throws IOException {
+    if (findLog(tenant).isPresent()) {
+      throw new RefusedException(
+          "the promotion of tenant %s has not ended, or a full repository has not recorded it; free space in the repository, and repeat"
+              .formatted(tenant.name()));
     }
   }
 
@@ -159,7 +187,7 @@ public final class OverflowPromotions {
         tenant -> {
           hasSpace.set(hasSpace.get() && tryCommitResult(tenant));
           // A log's name includes the standby's steps that only the tenant's tails record.
-          endedNames.remove(formatName(tenant, repository.open(tenant).refresh().standby()));
+          endedNames.remove(formatName(tenant, repository.open(tenant).refresh()));
         });
     for (String name : endedNames) {
       overflow.objects().delete(DIRECTORY + "/" + name);
@@ -180,17 +208,30 @@ public final class OverflowPromotions {
           .open(tenant)
           .commit(
               update -> {
-                if (result.standby().isFinal()
-                    && catalog.continuesState(update.getState().standby())) {
-                  update.add(new CatalogChange.SetStandby(result.standby()));
-                  Divergences.openDivergence(update);
-                  result.events().forEach(event -> update.add(new CatalogChange.AddEvent(event)));
+                if (hasEnded(result) && catalog.continuesState(update.getState())) {
+                  addResult(update, result);
                 }
               });
       return true;
     } catch (IOException e) {
       requireLackOfSpace(e);
       return false;
+    }
+  }
+
+  private static boolean hasEnded(CatalogState result) {
+    return result.controls().primary() == null
+        ? result.standby().isFinal()
+        : result.controls().findPendingSwitchover().isEmpty();
+  }
+
+  private static void addResult(CatalogUpdate update, CatalogState result) {
+    result.events().forEach(event -> update.add(new CatalogChange.AddEvent(event)));
+    if (result.controls().primary() == null) {
+      update.add(new CatalogChange.SetStandby(result.standby()));
+      Divergences.openDivergence(update);
+    } else {
+      OverflowTerms.addResult(update, result);
     }
   }
 }

@@ -61,7 +61,8 @@ public record Fencing(
 
   /**
    * In {@code (from, to)}, the source took writes after an offline promotion, and the log is that
-   * of the remote site.
+   * of the remote site. A promotion that a full repository has recorded late leaves such a period
+   * too, for either site.
    *
    * @param isKept whether an operator has chosen the source's history
    */
@@ -98,6 +99,15 @@ public record Fencing(
     return findUndecidedPeriod()
         .map(period -> replaceUndecidedPeriod(new OfflinePeriod(period.from, boundaryTime, true)))
         .orElse(this);
+  }
+
+  /** The log in {@code (from, to)} is that of a site which was already deposed. */
+  public Fencing withKeptPeriod(long from, long to) {
+    return new Fencing(
+        lastFence,
+        deposed,
+        Stream.concat(offlinePeriods.stream(), Stream.of(new OfflinePeriod(from, to, true)))
+            .toList());
   }
 
   /** The source has rejoined, so the log is the tenant's history. */

@@ -176,7 +176,7 @@ public final class Repository implements Catalog {
       if (controls.isActiveBranch()) {
         controls = open(tenant).refresh().controls();
       }
-      if (controls.isActiveBranch()) {
+      if (controls.isActiveBranch() && !isTakenOver(tenant, matches)) {
         return Optional.of(tenant);
       }
       // A branch whose catalog is corrupt is still named by its origin's divergence.
@@ -187,6 +187,19 @@ public final class Repository implements Catalog {
       }
     }
     return Optional.of(newest);
+  }
+
+  /** The source can be promoted again before {@code branch} has ended. */
+  private boolean isTakenOver(TenantId branch, List<TenantId> ids) throws IOException {
+    for (TenantId id : ids) {
+      Controls controls = findControls(id);
+      if (controls.primary() != null
+          && controls.divergences().stream()
+              .anyMatch(range -> range.branch().equals(branch) && range.to() != Long.MAX_VALUE)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -160,6 +160,10 @@ public final class TenantRepository implements TenantCatalog {
     return references;
   }
 
+  public InstantSource getClock() {
+    return clock;
+  }
+
   public Storage getStorage() {
     return storage;
   }

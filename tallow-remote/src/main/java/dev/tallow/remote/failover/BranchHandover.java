@@ -5,6 +5,7 @@ import dev.tallow.common.model.Drain;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.Term;
 import dev.tallow.remote.branch.Branches;
@@ -120,6 +121,20 @@ public record BranchHandover(Repository repository) {
       } else if (divergence.to() == Long.MAX_VALUE) {
         closeEndedDivergence(tenant, divergence);
       }
+    }
+  }
+
+  /**
+   * As {@link #endBranches}, while the remote site is silent. A source that was promoted after the
+   * handover is writable only without the fences of those branches.
+   */
+  public void maybeEndBranchesOfSource(TenantId tenant) throws IOException {
+    Controls controls = repository.findControls(tenant);
+    PrimaryRecord record = controls.getPrimary();
+    if (record.getPrimarySite() == Site.SOURCE
+        && record.phase() == PrimaryRecord.Phase.ACTIVE
+        && controls.findOpenDivergence().isEmpty()) {
+      endBranches(tenant);
     }
   }
 

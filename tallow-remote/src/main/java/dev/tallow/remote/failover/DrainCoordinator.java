@@ -105,6 +105,17 @@ public final class DrainCoordinator {
     return new DrainMessages.Tasks(fences, releasedFences);
   }
 
+  /** See {@link RequiredFence#listRemovals}. */
+  public Map<TenantId, Failover> listRemovals(
+      List<TenantId> tenants, Site site, Set<TenantId> fences) throws IOException {
+    return RequiredFence.listRemovals(standbyCatalogs, tenants, site, fences);
+  }
+
+  /** Returns the cached controls, with a promotion that a full repository has not recorded. */
+  public Controls findControls(TenantId tenant) throws IOException {
+    return standbyCatalogs.apply(tenant).getCommittedState().controls();
+  }
+
   /** Lists those of {@code tenants} for which {@link #advanceDrain} has work. */
   public Set<TenantId> listPendingTenants(List<TenantId> tenants) throws IOException {
     reports.keySet().retainAll(Set.copyOf(tenants));

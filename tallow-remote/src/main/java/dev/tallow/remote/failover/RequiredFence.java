@@ -6,10 +6,11 @@ import dev.tallow.common.model.Drain;
 import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.Site;
-import dev.tallow.remote.catalog.Catalog;
+import dev.tallow.common.store.IoFutures;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Fencing;
 import dev.tallow.remote.catalog.StandbyState;
+import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.catalog.TenantLoops;
 import java.io.IOException;
 import java.util.List;
@@ -43,8 +44,12 @@ public record RequiredFence(Site site, Drain drain) {
    * tenants} has had and no longer requires. A fence from a history that the repository has lost
    * has a number above {@link Fencing#lastFence}, and stays.
    */
-  public static Map<TenantId, Failover> listRemovals(
-      Catalog catalog, List<TenantId> tenants, Site site, Set<TenantId> fences) throws IOException {
+  static Map<TenantId, Failover> listRemovals(
+      IoFutures.Mapper<TenantId, TenantCatalog> catalogs,
+      List<TenantId> tenants,
+      Site site,
+      Set<TenantId> fences)
+      throws IOException {
     Map<TenantId, Failover> steps = new TreeMap<>();
     Multimap<String, TenantId> fencesByName = Multimaps.index(fences, TenantId::name);
     TenantLoops.runEach(
@@ -53,8 +58,8 @@ public record RequiredFence(Site site, Drain drain) {
           for (TenantId fence : fencesByName.get(tenant.name())) {
             // A branch ends its own fence. The cached state may precede the fence's request.
             if (!tenants.contains(fence)
-                && isObsolete(catalog.open(tenant).getCommittedState(), site, fence)
-                && isObsolete(catalog.open(tenant).refreshLog(), site, fence)) {
+                && isObsolete(catalogs.apply(tenant).getCommittedState(), site, fence)
+                && isObsolete(catalogs.apply(tenant).refreshLog(), site, fence)) {
               steps.put(fence, createRemoval(fence));
             }
           }

@@ -84,6 +84,16 @@ public final class DeposedPrimaries {
     }
   }
 
+  /** Gives the term that has just begun the bound of the same primary in {@code earlier}. */
+  static void keepLossBound(CatalogUpdate update, Controls earlier) {
+    LossBound bound = computeLossBound(earlier);
+    Term term = TermChanges.getRecord(update).getTerm();
+    setDeposed(
+        update,
+        createDeposed(update, term, bound.syncPoint(), bound.drain())
+            .withLeadEndTime(findLeadEndTime(earlier)));
+  }
+
   private static LossBound computeBoundOfSite(CatalogState state, Site site) {
     Controls controls = state.controls();
     PrimaryRecord record = controls.getPrimary();

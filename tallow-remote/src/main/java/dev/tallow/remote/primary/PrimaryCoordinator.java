@@ -114,7 +114,8 @@ public record PrimaryCoordinator(
           if (expected.getPrimarySite() != target) {
             UnsentLogs.openLog(update);
           }
-          if (expected.isChangingSite() && !view.isContinuous()) {
+          if ((expected.isChangingSite() && !view.isContinuous())
+              || (view.isAhead() && expected.getPrimarySite() == target)) {
             DeposedPrimaries.forgetSyncPoint(update);
           }
           TermChanges.recordActivationMaster(update, view);
@@ -439,7 +440,7 @@ public record PrimaryCoordinator(
             .formatted(catalog.getTenant().name()));
   }
 
-  private SiteView readSite(Site site, PrimaryRecord record) throws IOException {
+  SiteView readSite(Site site, PrimaryRecord record) throws IOException {
     PrimarySite.State state = sites.apply(site).readState(catalog.getTenant());
     return SiteView.create(catalog.getTenant(), site, record, state, keys.get());
   }

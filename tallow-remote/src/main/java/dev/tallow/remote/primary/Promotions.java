@@ -5,6 +5,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
+import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Switchover;
 import dev.tallow.common.primary.Term;
@@ -17,6 +18,7 @@ import dev.tallow.remote.standby.ClockLead;
 import dev.tallow.remote.standby.StandbyControl;
 import java.io.IOException;
 import java.security.SecureRandom;
+import java.util.Optional;
 
 /**
  * Promotes a site of a tenant that has a {@link PrimaryRecord}. That is a switchover, which is
@@ -160,9 +162,42 @@ public final class Promotions {
     }
     maybeEndDrainOfRemoteSite(coordinator, state);
     // The applier fails if the repository has lost a later term, which only the coordinator finds.
-    return state.standby().error() == null
-        ? PrimaryCoordinator.Outcome.ofWait("the standby is applying its last log")
-        : coordinator.runOnce();
+    if (state.standby().error() == null) {
+      return PrimaryCoordinator.Outcome.ofWait("the standby is applying its last log");
+    }
+    PrimaryCoordinator.Outcome outcome = coordinator.runOnce();
+    return outcome.isFault()
+        ? tryReplaceLostTerm(coordinator, state.controls().getPrimary(), target).orElse(outcome)
+        : outcome;
+  }
+
+  /**
+   * Promotes a {@code target} whose term the repository has lost, if its recovery waits for the
+   * other site, and no applier can take the copy. Returns empty unless the target has such a term.
+   */
+  static Optional<PrimaryCoordinator.Outcome> tryReplaceLostTerm(
+      PrimaryCoordinator coordinator, PrimaryRecord record, Site target) throws IOException {
+    SiteView view;
+    try {
+      view = coordinator.readSite(target, record);
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+    SiteRecord copy = view.copy();
+    if (copy == null
+        || !view.isAhead()
+        || (record.getPrimarySite() != target && copy.role() == SiteRole.STANDBY)) {
+      return Optional.empty();
+    }
+    if (coordinator.sites().apply(target.getOther()).getFailureDuration().toMillis()
+        < Switchovers.SILENCE_TIMEOUT_MILLIS) {
+      return Optional.of(
+          new PrimaryCoordinator.Outcome(
+              PrimaryCoordinator.Outcome.Kind.UNREACHABLE,
+              "the repository has lost the last term, and the other site does not answer"));
+    }
+    coordinator.promoteSite(target, record);
+    return Optional.of(PrimaryCoordinator.Outcome.PROGRESSED);
   }
 
   private static boolean awaitsClock(

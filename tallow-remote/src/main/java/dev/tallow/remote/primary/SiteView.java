@@ -70,6 +70,8 @@ record SiteView(PrimaryRecord record, PrimarySite.State state, @Nullable SiteRec
         .flatMap(SiteRecord::tryParse)
         .filter(claimed -> copy == null && claimed.site() == Site.SOURCE)
         .filter(claimed -> claimed.role() == SiteRole.PRIMARY)
+        // A server's record of an earlier id is not a copy either, but its term began ACTIVATING.
+        .filter(claimed -> claimed.revision() == 0 && claimed.phase() == PrimaryRecord.Phase.ACTIVE)
         .map(SiteRecord::term);
   }
 

@@ -30,7 +30,7 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
   private static final long MAX_STANDBY_LAG_MILLIS = 3_000;
 
   /** One slow reply must not cost a promotion its drain, so the log must have stopped too. */
-  private static final long SILENCE_TIMEOUT_MILLIS = 8_000;
+  static final long SILENCE_TIMEOUT_MILLIS = 8_000;
 
   /** Shortens the closing of regions. */
   @FunctionalInterface
@@ -175,6 +175,13 @@ public record Switchovers(PrimaryCoordinator coordinator, Flusher flusher) {
     boolean isPrimaryLost = !isPrimary && outcome.isFault() && isPrimarySilent(state);
     if (request.isForced() && (isPrimaryLost || outcome.kind() == Outcome.Kind.NEEDS_OPERATOR)) {
       return Promotions.forceRequest(coordinator, state, request);
+    }
+    if (request.isForced() && isPrimary && outcome.isFault()) {
+      Optional<Outcome> forced =
+          Promotions.tryReplaceLostTerm(coordinator, record, request.target());
+      if (forced.isPresent()) {
+        return forced.get();
+      }
     }
     if (isPrimary
         && record.phase() == Phase.ACTIVE

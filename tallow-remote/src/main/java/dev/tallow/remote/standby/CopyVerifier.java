@@ -5,6 +5,7 @@ import dev.tallow.common.config.StandbySettings;
 import dev.tallow.common.model.Event;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
@@ -91,6 +92,13 @@ final class CopyVerifier {
       return false;
     }
     context.cluster().publishFence(tenant.name());
+    // The fenced source goes on reporting idle times, so only the copy knows where its own end.
+    long syncPoint = Math.min(holder.mark(), catalog.getState().computeAppliedTime());
+    catalog.updateStandby(
+        state ->
+            state.epoch() == standby.epoch() && !state.isFinal() && syncPoint > state.target()
+                ? state.withProgress(syncPoint, syncPoint, state.replica())
+                : state);
     StandbyControl.recordPromotion(catalog, standby.epoch(), context.clock().millis());
     return true;
   }
@@ -108,6 +116,16 @@ final class CopyVerifier {
     }
     if (holder != null && holder.frozenBranch() == 0) {
       ReloadGuard.checkEarlierCopy(context, state, holder);
+    }
+    if (holder != null && hasBeenPrimarySince(holder, state)) {
+      catalog.commit(
+          update -> {
+            if (hasBeenPrimarySince(holder, update.getState())) {
+              StandbyControl.fenceCopy(
+                  update, "it has been primary in a term that the repository lacks");
+            }
+          });
+      return false;
     }
     // This precedes verifyFailover, which raises the epoch that is the evidence.
     if (holder != null && isAheadOfStoppedState(holder, state)) {
@@ -139,6 +157,21 @@ final class CopyVerifier {
     }
     scheduleCheck();
     return true;
+  }
+
+  /**
+   * Whether the remote site was activated after {@code state}, and has had no applier since, so
+   * that its marks do not show its clients' writes. A rejoin may have saved those of a forced term.
+   */
+  private static boolean hasBeenPrimarySince(StandbyCluster.Holder holder, CatalogState state) {
+    PrimaryRecord record = state.controls().getPrimary();
+    return holder.role() != null
+        && holder.epoch() > state.standby().epoch()
+        && record.getPrimarySite() == Site.SOURCE
+        && record.phase() == PrimaryRecord.Phase.ACTIVE
+        && record.admitsApplier()
+        && (state.standby().phase() == Phase.FOLLOWING
+            || !record.listUninterruptedTerms().get(0).cause().isForced());
   }
 
   /**

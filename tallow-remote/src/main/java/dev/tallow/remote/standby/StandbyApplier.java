@@ -441,6 +441,10 @@ public final class StandbyApplier implements Closeable {
           });
       return false;
     }
+    if (content.limitSyncPoint(cut) > content.mark()) {
+      // A repository that loses this promotion takes its sync point from the mark.
+      copy.getReplica().advanceMark(content.mark(), content.limitSyncPoint(cut));
+    }
     copy.getReplica().promote(settings, content.tombstones().maxStaleTimestamp());
     if (context
         .cluster()

@@ -291,8 +291,17 @@ public final class StandbyControl {
   public static void fenceCopy(CatalogUpdate update, String cause) {
     Controls controls = update.getState().controls();
     PrimaryRecord fenced = controls.getPrimary().fenceSecondary();
+    // Only --keep-copy promotes a fenced site.
+    Controls changed =
+        controls
+            .findPendingSwitchover()
+            .filter(request -> request.isForced() && request.target() != fenced.getPrimarySite())
+            .filter(request -> !update.getState().standby().skipsLoads())
+            .map(request -> request.withEndTime(update.getTime()).withError("it was fenced"))
+            .map(controls::withSwitchover)
+            .orElse(controls);
     revokeCopy(update);
-    update.setControls(controls.withPrimary(fenced));
+    update.setControls(changed.withPrimary(fenced));
     update.addEvent(
         Event.Type.PRIMARY_CHANGED,
         "the %s site is fenced and keeps its data, because %s"

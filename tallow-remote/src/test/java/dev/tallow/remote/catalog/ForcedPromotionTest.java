@@ -24,7 +24,6 @@ import dev.tallow.common.primary.Term;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.failover.DrainCoordinator;
-import dev.tallow.remote.failover.RequiredFence;
 import dev.tallow.remote.primary.DeposedPrimaries;
 import dev.tallow.remote.primary.DeposedPrimaries.LossBound;
 import dev.tallow.remote.primary.PrimaryCoordinator;
@@ -311,8 +310,7 @@ class ForcedPromotionTest extends SiteLogTestBase {
   }
 
   private Set<TenantId> listRemovals(Site site, TenantId fence) throws IOException {
-    return RequiredFence.listRemovals(fixture.repository, List.of(TENANT), site, Set.of(fence))
-        .keySet();
+    return drains.listRemovals(List.of(TENANT), site, Set.of(fence)).keySet();
   }
 
   private boolean isRefused(long cut) throws IOException {

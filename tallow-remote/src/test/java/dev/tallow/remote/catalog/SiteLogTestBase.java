@@ -7,11 +7,13 @@ import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.Shipment;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.model.TenantId;
+import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Switchover;
+import dev.tallow.common.store.ObjectStore;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.PrimarySite;
 import dev.tallow.remote.primary.Switchovers;
@@ -97,7 +99,7 @@ abstract class SiteLogTestBase {
 
   @BeforeEach
   void createStandby(@TempDir Path directory) throws IOException {
-    fixture = new RepositoryFixture(directory);
+    fixture = new RepositoryFixture(openObjects(directory));
     long cut = fixture.completeFull().requireCut();
     fixture.catalog.updateStandby(
         standby ->
@@ -112,6 +114,10 @@ abstract class SiteLogTestBase {
       receivers.put(
           site, new LogReceiver(site, fixture.repository, frames, fixture.clock, Runnable::run));
     }
+  }
+
+  ObjectStore openObjects(Path directory) throws IOException {
+    return new FileObjectStore(directory);
   }
 
   /** Returns the end of the log. */

@@ -14,6 +14,7 @@ import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.UnknownJobException;
 import dev.tallow.common.store.DocumentFormat;
 import dev.tallow.common.store.IoFutures;
+import dev.tallow.common.work.Failures;
 import dev.tallow.common.work.TaskRunner;
 import dev.tallow.operations.access.AccessDeniedException;
 import dev.tallow.operations.access.Actor;
@@ -153,7 +154,9 @@ public final class ApiServer implements Closeable {
         exchange,
         statusCode,
         new ApiException.Body(
-            isExplained ? String.valueOf(failure.getMessage()) : failure.toString()));
+            isExplained
+                ? String.valueOf(failure.getMessage())
+                : Failures.describeFailureWithClass(failure)));
   }
 
   private void sendResponse(HttpExchange exchange, int statusCode, Object response) {

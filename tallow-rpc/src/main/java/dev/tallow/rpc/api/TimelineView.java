@@ -117,13 +117,16 @@ public record TimelineView(
             .toList());
   }
 
-  /** Leaves out the cuts of a deposed source, which are not the tenant's history. */
+  /** Leaves out the cuts of a deposed site, which are not the tenant's history. */
   private static List<Window> listWindows(CatalogState state) {
     RangeSet<Long> cuts = TreeRangeSet.create();
     Chains.listWindows(state).forEach(window -> cuts.add(Range.closed(window.from(), window.to())));
     state.controls().divergences().stream()
         .filter(range -> range.from() < range.to())
         .forEach(range -> cuts.remove(Range.open(range.from(), range.to())));
+    state.controls().getFencing().offlinePeriods().stream()
+        .filter(period -> period.from() < period.to())
+        .forEach(period -> cuts.remove(Range.open(period.from(), period.to())));
     return cuts.asRanges().stream()
         .map(range -> new Window(range.lowerEndpoint(), range.upperEndpoint()))
         .toList();

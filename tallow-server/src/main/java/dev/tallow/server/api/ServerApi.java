@@ -10,6 +10,7 @@ import dev.tallow.operations.status.RemoteReporter;
 import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.full.FullProgressReader;
+import dev.tallow.remote.primary.LostTermCheck;
 import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.rpc.api.AccessControl;
 import dev.tallow.rpc.api.ApiServer;
@@ -40,6 +41,7 @@ public final class ServerApi {
       Repository repository,
       RestoreService restores,
       OverflowPromotions promotions,
+      LostTermCheck lostTerms,
       Function<Site, SealRequests> seals,
       List<Route> recoveryRoutes)
       throws IOException {
@@ -71,6 +73,7 @@ public final class ServerApi {
                 context.clock(),
                 context.site(),
                 promotions,
+                lostTerms,
                 new Predecessors(repository, context.storage()),
                 PauseDetector.startDetector(context.tasks()))
             .listRoutes());

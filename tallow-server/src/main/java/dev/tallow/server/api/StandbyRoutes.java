@@ -25,6 +25,7 @@ import dev.tallow.remote.catalog.UnsentLog;
 import dev.tallow.remote.catalog.UnsentLogs;
 import dev.tallow.remote.catalog.Window;
 import dev.tallow.remote.primary.DeposedPrimaries;
+import dev.tallow.remote.primary.LostTermCheck;
 import dev.tallow.remote.primary.Promotions;
 import dev.tallow.remote.standby.ClockLead;
 import dev.tallow.remote.standby.Predecessors;
@@ -39,6 +40,7 @@ import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Promotes standby copies. The request is idempotent, so a client polls by repeating it. */
@@ -47,12 +49,16 @@ record StandbyRoutes(
     InstantSource clock,
     HBaseSite site,
     OverflowPromotions promotions,
+    LostTermCheck lostTerms,
     Predecessors predecessors,
     PauseDetector pauses) {
   /** Above the time that a check waits for a silent site. */
   private static final Duration CHECK_TIMEOUT = Duration.ofSeconds(6);
 
   private static final Duration CHECK_POLL_INTERVAL = Duration.ofMillis(50);
+
+  private static final String FULL_REPOSITORY_WARNING =
+      "the repository is full; until it has space, the promoted copy of tenant %s gets no backup, and the status does not show the promotion";
 
   List<Route> listRoutes() {
     return List.of(
@@ -72,7 +78,7 @@ record StandbyRoutes(
     }
     if (target == Site.SOURCE) {
       throw new RefusedException(
-          "tenant %s has no standby at the source; after a promotion, run 'tallow standby failback %1$s'"
+          "tenant %s has no standby at the source, because the repository records no switchover. After a promotion, run 'tallow standby failback %1$s'. If the repository was lost, '--offline' makes the source writable, and its backups need no other command"
               .formatted(tenant.name()));
     }
     Promotion promotion = requestPromotion(tenant, request);
@@ -83,15 +89,14 @@ record StandbyRoutes(
         new ArrayList<>(
             new NamespaceAdapter(site.getConnection()).readWarnings(promotion.tenant()));
     CatalogState state = catalog.open(tenant).getState();
+    lostTerms.requireNoLostTerm(tenant, state.controls());
     ClockLead.describeLead(
             tenant.name(),
             ClockLead.computeMaxTimestamp(state.standby(), state.standby().watermark()),
             clock.millis())
         .ifPresent(warnings::add);
     if (!state.standby().isFinal()) {
-      warnings.add(
-          "the repository is full; until it has space, the promoted copy of tenant %s gets no backup, and the status does not show the promotion"
-              .formatted(tenant.name()));
+      warnings.add(FULL_REPOSITORY_WARNING.formatted(tenant.name()));
     }
     return promotion.withWarnings(warnings);
   }
@@ -99,20 +104,26 @@ record StandbyRoutes(
   /** Promotes a tenant whose sites have records. It keeps its id. */
   private Promotion promoteSite(TenantId tenant, Site target, ApiRequest request)
       throws IOException {
-    TenantCatalog tenantCatalog = catalog.open(tenant);
     boolean keepsCopy = request.isSet("keep_copy");
-    if (!request.isSet("dry_run")) {
-      tenantCatalog.commit(
-          update -> {
-            pauses.requireRecent(request.getReceivedNanos());
-            Promotions.requestPromotion(update, tenant, target, keepsCopy);
-          });
-      waitForCheck(tenantCatalog, target);
+    Controls known = promotions.openCatalog(tenant).getCommittedState().controls();
+    if (!keepsCopy && known.findPendingSwitchover().isEmpty()) {
+      lostTerms.requireCompleteCopy(tenant, target, known.getPrimary());
     }
+    if (!request.isSet("dry_run")) {
+      promotions.requestPromotion(
+          tenant,
+          selected ->
+              selected.commit(
+                  update -> {
+                    pauses.requireRecent(request.getReceivedNanos());
+                    Promotions.requestPromotion(update, tenant, target, keepsCopy);
+                  }));
+      waitForCheck(promotions.openCatalog(tenant), target);
+    }
+    TenantCatalog tenantCatalog = promotions.openCatalog(tenant);
     CatalogState state = tenantCatalog.refresh();
     Promotions.checkRequest(tenant, state, target, keepsCopy);
     PrimaryRecord record = state.controls().getPrimary();
-    Switchover last = state.controls().switchover();
     if (record.getPrimarySite() != target) {
       long syncPoint = StandbyStatus.compute(state).syncPoint();
       long windowEnd = keepsCopy ? 0 : Chains.findNewestWindow(state).map(Window::to).orElse(0L);
@@ -129,20 +140,30 @@ record StandbyRoutes(
               : state.standby().error());
     }
     DeposedPrimaries.LossBound bound = DeposedPrimaries.computeLossBound(state.controls());
+    boolean awaitsBranch = target == Site.SOURCE && hasActiveBranch(state.controls());
     Promotion promotion =
         Promotion.of(
             tenant.name(),
             state.controls().findPendingSwitchover().isEmpty()
-                && record.phase() == PrimaryRecord.Phase.ACTIVE,
+                && record.phase() == PrimaryRecord.Phase.ACTIVE
+                && !awaitsBranch,
             bound.syncPoint(),
             bound.syncPoint(),
             bound.drain(),
             clock.millis(),
-            last == null ? null : last.error());
+            awaitsBranch
+                ? "the source stays fenced until the repository records the end of the promoted copy's id"
+                : Optional.ofNullable(state.controls().switchover())
+                    .map(Switchover::error)
+                    .orElse(null));
     if (!promotion.promoted()) {
       return promotion;
     }
+    lostTerms.requireNoLostTerm(tenant, state.controls());
     List<String> warnings = new ArrayList<>();
+    if (!record.getTerm().equals(catalog.findControls(tenant).getPrimary().getTerm())) {
+      warnings.add(FULL_REPOSITORY_WARNING.formatted(tenant.name()));
+    }
     if (target == Site.REMOTE) {
       warnings.addAll(new NamespaceAdapter(site.getConnection()).readWarnings(tenant.name()));
     }
@@ -158,6 +179,16 @@ record StandbyRoutes(
               .formatted(tenant.name()));
     }
     return promotion.withWarnings(warnings);
+  }
+
+  private boolean hasActiveBranch(Controls controls) throws IOException {
+    for (Controls.Divergence divergence : controls.divergences()) {
+      if (!catalog.isErased(divergence.branch())
+          && catalog.findControls(divergence.branch()).isActiveBranch()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**

@@ -4,6 +4,7 @@ import com.google.common.base.Stopwatch;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Maps;
+import dev.tallow.common.config.ConfigException;
 import dev.tallow.common.config.RepositorySettings;
 import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.link.SealRequests;
@@ -21,6 +22,7 @@ import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.failover.BranchHandover;
 import dev.tallow.remote.primary.DeposedPrimaries;
 import dev.tallow.remote.primary.LostRecords;
+import dev.tallow.remote.primary.LostTermCheck;
 import dev.tallow.remote.primary.PrimaryCoordinator;
 import dev.tallow.remote.primary.PrimaryCoordinator.Outcome;
 import dev.tallow.remote.primary.PrimarySite;
@@ -68,6 +70,7 @@ public final class PrimaryService {
   private final ServerContext context;
   private final Repository repository;
   private final StandbyService standbys;
+  private final OverflowPromotions promotions;
   private final Function<Site, SealRequests> seals;
 
   private final Map<Site, RecordReads> reads;
@@ -82,10 +85,12 @@ public final class PrimaryService {
       ServerContext context,
       Repository repository,
       StandbyService standbys,
+      OverflowPromotions promotions,
       Function<Site, SealRequests> seals) {
     this.context = context;
     this.repository = repository;
     this.standbys = standbys;
+    this.promotions = promotions;
     this.seals = seals;
     this.reads =
         Maps.toMap(
@@ -97,9 +102,15 @@ public final class PrimaryService {
       ServerContext context,
       Repository repository,
       StandbyService standbys,
+      OverflowPromotions promotions,
       Function<Site, SealRequests> seals) {
-    PrimaryService service = new PrimaryService(context, repository, standbys, seals);
-    context.tasks().repeat("lost-records", () -> CHECK_INTERVAL, service::detectLostRecords);
+    PrimaryService service = new PrimaryService(context, repository, standbys, promotions, seals);
+    for (Site site : Site.values()) {
+      context
+          .tasks()
+          .repeat(
+              site + "-lost-records", () -> CHECK_INTERVAL, () -> service.detectLostRecords(site));
+    }
     // While a site is silent, the checks of all other tenants wait for it.
     PartitionedJob<TenantId> job =
         new PartitionedJob<>(
@@ -107,7 +118,13 @@ public final class PrimaryService {
             JOB,
             "primary-change",
             THREAD_COUNT,
-            tenant -> repository.findControls(tenant).findPendingSwitchover().isPresent(),
+            tenant ->
+                promotions
+                    .openCatalog(tenant)
+                    .getCommittedState()
+                    .controls()
+                    .findPendingSwitchover()
+                    .isPresent(),
             service::advanceTenant);
     service.job.complete(job);
     context.tasks().repeat(JOB, () -> INTERVAL, () -> job.pollKeys(context.listOwnedTenants()));
@@ -115,13 +132,21 @@ public final class PrimaryService {
     return service;
   }
 
-  public List<Route> listRoutes(OverflowPromotions promotions) {
+  public LostTermCheck createLostTermCheck() {
+    return new LostTermCheck(repository, this::createCoordinator);
+  }
+
+  public List<Route> listRoutes() {
     PauseDetector pauses = PauseDetector.startDetector(context.tasks());
     List<Route> routes =
-        new ArrayList<>(new SwitchoverRoutes(context, standbys.getClusters(), pauses).listRoutes());
+        new ArrayList<>(
+            new SwitchoverRoutes(
+                    context, standbys.getClusters(), createLostTermCheck(), promotions, pauses)
+                .listRoutes());
     routes.addAll(
         new RejoinRoutes(
                 context,
+                repository,
                 standbys.getClusters(),
                 this::createCoordinator,
                 new BranchRejoins(
@@ -133,7 +158,7 @@ public final class PrimaryService {
   }
 
   private void advanceTenant(TenantId tenant) throws IOException {
-    TenantCatalog catalog = context.catalog().open(tenant);
+    TenantCatalog catalog = promotions.openCatalog(tenant);
     CatalogState state = catalog.getCommittedState();
     PrimaryRecord record = state.controls().primary();
     if (state.dropped() && state.controls().findPendingSwitchover().isEmpty()) {
@@ -185,13 +210,16 @@ public final class PrimaryService {
       }
       case PROGRESSED -> job.join().wake(tenant);
       case WAITING -> job.join().wakeAfter(tenant, POLL_DELAY);
-      case UNREACHABLE, NEEDS_OPERATOR -> job.join().wakeAfter(tenant, FAULT_DELAY);
+      case UNREACHABLE, NEEDS_OPERATOR -> {
+        job.join().wakeAfter(tenant, FAULT_DELAY);
+        new BranchHandover(repository).maybeEndBranchesOfSource(tenant);
+      }
     }
   }
 
-  private void detectLostRecords() {
+  private void detectLostRecords(Site site) {
     try {
-      HBasePrimarySite records = standbys.getClusters().getStandby(Site.REMOTE).getRecords();
+      HBasePrimarySite records = standbys.getClusters().getStandby(site).getRecords();
       Set<String> namespaces = records.listNamespaces();
       TenantLoops.runEach(
           context.listOwnedTenants(),
@@ -199,12 +227,13 @@ public final class PrimaryService {
             if (namespaces.contains(tenant.name())
                 && repository.findControls(tenant).primary() == null) {
               LostRecords.maybeCreateRecord(
-                  repository.open(tenant), records.readState(tenant), readKeys());
+                  repository.open(tenant), site, records.readState(tenant), readKeys());
             }
           });
-    } catch (IOException e) {
+    } catch (IOException | ConfigException e) {
+      // Servers need no access to the source's HBase before the first switchover.
       LoggerFactory.getLogger(PrimaryService.class)
-          .warn("cannot compare the remote site's records: {}", e.toString());
+          .debug("cannot compare the {} site's records: {}", site, e.toString());
     }
   }
 

@@ -13,6 +13,7 @@ import dev.tallow.remote.branch.Branches;
 import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
+import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
 import dev.tallow.remote.primary.PrimaryCoordinator;
@@ -34,6 +35,7 @@ import org.jspecify.annotations.Nullable;
 /** Makes a fenced site the standby. The applier then loads it, while the primary stays writable. */
 record RejoinRoutes(
     ServerContext context,
+    Repository repository,
     SiteClusters clusters,
     IoFutures.Mapper<TenantCatalog, PrimaryCoordinator> coordinators,
     BranchRejoins branches,
@@ -54,21 +56,22 @@ record RejoinRoutes(
     TenantId tenant = requireTenant(context.catalog(), request);
     CatalogState state = promotions.openCatalog(tenant).refresh();
     if (state.controls().primary() != null || state.controls().isActiveBranch()) {
+      promotions.requireNoOverflow(tenant);
       return context.catalog().open(tenant);
     }
     StandbyControl.requireNoPendingPromotion(tenant, state);
-    return context
-        .catalog()
-        .open(
-            state
-                .controls()
-                .findOpenDivergence()
-                .map(Controls.Divergence::branch)
-                .orElseThrow(
-                    () ->
-                        new RefusedException(
-                            "tenant %s is not promoted; run 'tallow status %1$s'"
-                                .formatted(tenant.name()))));
+    Controls.Divergence divergence =
+        state
+            .controls()
+            .findOpenDivergence()
+            .orElseThrow(
+                () ->
+                    new RefusedException(
+                        "tenant %s is not promoted; run 'tallow status %1$s'"
+                            .formatted(tenant.name())));
+    // A branch's catalog is empty just after its promotion.
+    new Branches(repository).reconcileOrigin(tenant);
+    return context.catalog().open(divergence.branch());
   }
 
   private RejoinView requestRejoin(ApiRequest request) throws IOException, InterruptedException {

@@ -7,9 +7,11 @@ import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
 import dev.tallow.common.primary.Site;
 import dev.tallow.common.primary.Switchover;
+import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.Controls;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.primary.LostTermCheck;
 import dev.tallow.remote.primary.Switchovers;
 import dev.tallow.rpc.api.ApiException;
 import dev.tallow.rpc.api.ApiRequest;
@@ -26,12 +28,22 @@ import java.util.List;
 
 /** Requests and describes switchovers. A request for the pending one's target changes nothing. */
 record SwitchoverRoutes(
-    ServerContext context, SiteClusters clusters, PauseDetector pauses, SwitchoverDryRun dryRun) {
+    ServerContext context,
+    SiteClusters clusters,
+    LostTermCheck lostTerms,
+    OverflowPromotions promotions,
+    PauseDetector pauses,
+    SwitchoverDryRun dryRun) {
   private static final String PATH = "/v1/tenants/{tenant}/standby/switchover";
   private static final Duration DEFAULT_TIMEOUT = Duration.ofMinutes(5);
 
-  SwitchoverRoutes(ServerContext context, SiteClusters clusters, PauseDetector pauses) {
-    this(context, clusters, pauses, new SwitchoverDryRun(context, clusters));
+  SwitchoverRoutes(
+      ServerContext context,
+      SiteClusters clusters,
+      LostTermCheck lostTerms,
+      OverflowPromotions promotions,
+      PauseDetector pauses) {
+    this(context, clusters, lostTerms, promotions, pauses, new SwitchoverDryRun(context, clusters));
   }
 
   List<Route> listRoutes() {
@@ -51,12 +63,15 @@ record SwitchoverRoutes(
     request.getParameter("to");
     Site target = request.parseParameter("to", Site::parse, Site.REMOTE);
     Duration timeout = request.parseParameter("timeout", Units::parseDuration, DEFAULT_TIMEOUT);
+    promotions.requireNoOverflow(tenant);
     TenantCatalog catalog = context.catalog().open(tenant);
     CatalogState state = catalog.refresh();
     if (!Switchovers.checkRequest(tenant, state, target)) {
-      return state.controls().findPendingSwitchover().isPresent()
-          ? describeSwitchover(tenant, state)
-          : describeWithoutRequest(tenant, state, State.COMPLETE);
+      if (state.controls().findPendingSwitchover().isPresent()) {
+        return describeSwitchover(tenant, state);
+      }
+      lostTerms.requireNoLostTerm(tenant, state.controls());
+      return describeWithoutRequest(tenant, state, State.COMPLETE);
     }
     clusters.checkSource();
     if (request.isSet("dry_run")) {

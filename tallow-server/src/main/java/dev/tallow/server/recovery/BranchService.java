@@ -16,6 +16,7 @@ import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.failover.CopyMarker;
 import dev.tallow.remote.failover.CopyReconciler;
+import dev.tallow.remote.failover.DrainCoordinator;
 import dev.tallow.remote.failover.FailoverDeadlines;
 import dev.tallow.remote.failover.PromotedCopies;
 import dev.tallow.remote.failover.RequiredFence;
@@ -33,6 +34,7 @@ public final class BranchService {
   private static final int THREAD_COUNT = 8;
 
   private final ServerContext context;
+  private final DrainCoordinator drains;
   private final Branches branches;
   private final CopyRecords records;
   private final CopyReconciler reconciler;
@@ -41,8 +43,10 @@ public final class BranchService {
   private final FullRecords fullRecords;
   private final HBasePrimarySite remoteSite;
 
-  private BranchService(ServerContext context, Repository repository, HBaseStandby standby) {
+  private BranchService(
+      ServerContext context, Repository repository, HBaseStandby standby, DrainCoordinator drains) {
     this.context = context;
+    this.drains = drains;
     this.branches = new Branches(repository);
     this.records = new CopyRecords(repository);
     PromotedCopies copies = new HBasePromotedCopies(context.site(), standby);
@@ -54,8 +58,12 @@ public final class BranchService {
   }
 
   public static BranchService start(
-      ServerContext context, Repository repository, HBaseStandby standby, LinkHandlers handlers) {
-    BranchService service = new BranchService(context, repository, standby);
+      ServerContext context,
+      Repository repository,
+      HBaseStandby standby,
+      DrainCoordinator drains,
+      LinkHandlers handlers) {
+    BranchService service = new BranchService(context, repository, standby, drains);
     handlers.register(FailoverMethods.POLL, (poll, payload) -> service.listTasks(poll));
     handlers.register(
         FailoverMethods.REPORT_FINISHED,
@@ -105,9 +113,7 @@ public final class BranchService {
   /** Leaves out the branches whose fence is already as it should be and that have no step. */
   FailoverMethods.Tasks listTasks(FailoverMethods.Poll poll) throws IOException {
     Map<TenantId, Failover> tasks =
-        new TreeMap<>(
-            RequiredFence.listRemovals(
-                context.catalog(), context.listOwnedTenants(), Site.SOURCE, poll.fences()));
+        new TreeMap<>(drains.listRemovals(context.listOwnedTenants(), Site.SOURCE, poll.fences()));
     for (Map.Entry<TenantId, Controls> entry :
         TenantLoops.readEach(context.listOwnedTenants(), context.catalog()::findControls)
             .entrySet()) {

@@ -19,7 +19,14 @@ record CopyEraser(ServerContext context, SiteClusters clusters) implements Erase
   /** Throws {@link RefusedException} if a site would keep the tenant's rows. */
   void checkErasable(TenantId tenant) throws IOException {
     for (SiteEraser site : listSites(tenant)) {
-      site.checkErasable(tenant);
+      try {
+        site.checkErasable(tenant);
+      } catch (IOException e) {
+        throw new IOException(
+            "cannot read the copy of tenant %s at the %s site; start that site's HBase master, and repeat"
+                .formatted(tenant, site.site()),
+            e);
+      }
     }
   }
 

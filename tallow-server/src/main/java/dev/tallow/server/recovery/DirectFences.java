@@ -8,7 +8,6 @@ import dev.tallow.common.primary.Site;
 import dev.tallow.hbase.wal.SourceFences;
 import dev.tallow.remote.catalog.TenantLoops;
 import dev.tallow.remote.failover.DrainCoordinator;
-import dev.tallow.remote.failover.RequiredFence;
 import dev.tallow.rpc.full.FailoverMethods;
 import dev.tallow.server.ServerContext;
 import dev.tallow.server.standby.SiteClusters;
@@ -79,7 +78,7 @@ public final class DirectFences {
     List<TenantId> tenants = context.listOwnedTenants();
     Set<TenantId> required = drains.exchangeTasks(site, Map.of(), tenants).fences();
     if (required.isEmpty()
-        && TenantLoops.readEach(tenants, context.catalog()::findControls).values().stream()
+        && TenantLoops.readEach(tenants, drains::findControls).values().stream()
             .noneMatch(
                 controls -> controls.isActiveBranch() || controls.getFencing().lastFence() > 0)) {
       return;
@@ -93,7 +92,7 @@ public final class DirectFences {
     Map<TenantId, Failover> steps =
         site == Site.SOURCE
             ? branches.listTasks(new FailoverMethods.Poll(self, List.of(self), present)).branches()
-            : RequiredFence.listRemovals(context.catalog(), tenants, site, present);
+            : drains.listRemovals(tenants, site, present);
     for (Map.Entry<TenantId, Failover> step : steps.entrySet()) {
       fences.applyStep(step.getKey(), step.getValue());
     }

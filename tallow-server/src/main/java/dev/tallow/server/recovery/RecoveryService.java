@@ -12,6 +12,7 @@ import dev.tallow.hbase.standby.UnfencedNamespaces;
 import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.failover.LostBranches;
+import dev.tallow.remote.failover.LostStandbys;
 import dev.tallow.remote.failover.NamespaceAdopter;
 import dev.tallow.remote.restore.DrillRunner;
 import dev.tallow.remote.restore.Restores;
@@ -88,6 +89,12 @@ public final class RecoveryService {
         "lost-branches",
         () -> ADOPTION_INTERVAL,
         () -> lostBranches.recreateBranches(context.ownership()::owns));
+    LostStandbys lostStandbys =
+        new LostStandbys(repository, copies::listStandbys, context.settings(), context.clock());
+    tasks.repeat(
+        "lost-standbys",
+        () -> ADOPTION_INTERVAL,
+        () -> lostStandbys.registerTenants(context.ownership()::owns));
     tasks.repeat("hold-records", () -> HOLD_INTERVAL, repository.getHoldRecords()::loadEntries);
     PauseDetector pauses = PauseDetector.startDetector(tasks);
     return new RecoveryRoutes(

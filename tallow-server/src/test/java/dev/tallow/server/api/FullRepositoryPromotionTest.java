@@ -13,6 +13,7 @@ import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.StandbyState;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.primary.LostTermCheck;
 import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Promotion;
@@ -28,7 +29,6 @@ import java.util.function.LongSupplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The request for a promotion while the repository's quota is exhausted. */
 class FullRepositoryPromotionTest {
@@ -84,9 +84,6 @@ class FullRepositoryPromotionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "only a first promotion uses the overflow storage",
-      withExceptions = IOException.class)
   void fullRepositoryAcceptsTheRequestOfASwitchedTenant() throws Exception {
     storePrimaryRecord();
     isFull = true;
@@ -114,6 +111,11 @@ class FullRepositoryPromotionTest {
             CLOCK,
             null,
             new OverflowPromotions(repository, overflow),
+            new LostTermCheck(
+                repository,
+                opened -> {
+                  throw new IOException("no site answers");
+                }),
             new Predecessors(repository, storage),
             detector.newInstance(nanoTime));
     var request = (ApiRequest) constructor.newInstance(Map.of("tenant", "acme"), new byte[0], null);

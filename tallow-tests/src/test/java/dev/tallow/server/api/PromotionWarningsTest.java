@@ -11,13 +11,16 @@ import dev.tallow.common.storage.Storages;
 import dev.tallow.common.store.Storage;
 import dev.tallow.hbase.FakeSites;
 import dev.tallow.hbase.HBaseSite;
+import dev.tallow.remote.branch.OverflowPromotions;
 import dev.tallow.remote.catalog.Repository;
 import dev.tallow.remote.catalog.TenantCatalog;
+import dev.tallow.remote.primary.LostTermCheck;
 import dev.tallow.remote.primary.TermChanges;
 import dev.tallow.remote.standby.Predecessors;
 import dev.tallow.rpc.api.ApiRequest;
 import dev.tallow.rpc.api.Promotion;
 import dev.tallow.rpc.api.Route;
+import java.io.IOException;
 import java.lang.reflect.Constructor;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -81,7 +84,18 @@ class PromotionWarningsTest {
       Predecessors predecessors = new Predecessors(repository, storage);
       Promotion promotion =
           pollPromotion(
-              new StandbyRoutes(repository, InstantSource.system(), site, null, predecessors, null),
+              new StandbyRoutes(
+                  repository,
+                  InstantSource.system(),
+                  site,
+                  new OverflowPromotions(repository, null),
+                  new LostTermCheck(
+                      repository,
+                      opened -> {
+                        throw new IOException("no site answers");
+                      }),
+                  predecessors,
+                  null),
               target);
 
       assertThat(promotion.promoted()).isTrue();

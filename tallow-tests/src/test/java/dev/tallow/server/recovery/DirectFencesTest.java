@@ -116,11 +116,13 @@ class DirectFencesTest {
         new ServerContext(supplier, clock, new SingleServer(), tasks, remote, storage, repository);
     LinkHandlers handlers =
         Reflection.newProxy(LinkHandlers.class, (proxy, method, arguments) -> null);
+    var drains = new DrainCoordinator(repository, repository::open, clock);
     DirectFences.start(
         context,
         clusters,
-        new DrainCoordinator(repository, repository::open, clock),
-        BranchService.start(context, repository, clusters.getStandby(Site.REMOTE), handlers));
+        drains,
+        BranchService.start(
+            context, repository, clusters.getStandby(Site.REMOTE), drains, handlers));
     return clusters;
   }
 }
