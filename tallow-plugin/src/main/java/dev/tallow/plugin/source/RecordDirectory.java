@@ -46,7 +46,7 @@ final class RecordDirectory {
   private static final Pattern TEMPORARY_NAME = Pattern.compile("^\\.|\\._COPYING_$");
 
   static final Pattern NUMBER_NAME = Pattern.compile("-?\\d{1,19}");
-  private static final Pattern VERSIONED_NUMBER_NAME = Pattern.compile("\\d{19}\\.-?\\d{1,19}");
+  private static final Pattern VERSIONED_NUMBER_NAME = Pattern.compile("\\d{1,19}\\.-?\\d{1,19}");
 
   private final FileSystem fileSystem;
   private final Path root;

@@ -93,6 +93,11 @@ public final class StandbyMasterObserver implements MasterCoprocessor, MasterObs
     runGuarded(
         () -> {
           MasterServices services = Objects.requireNonNull(master);
+          // HBase admits DDL a moment earlier, and then leaves a namespace that refuses all tables.
+          if (QuotaUtil.isQuotaEnabled(services.getConfiguration())
+              && services.getMasterQuotaManager() == null) {
+            throw new PleaseHoldException("the master's quota manager is starting");
+          }
           try {
             services.getClusterSchema().getNamespace(namespace.getName());
           } catch (NamespaceNotFoundException e) {
