@@ -24,6 +24,8 @@
 
 **Cost.** One ZooKeeper transaction after each WAL sync of an applier's request, shared by concurrent requests; one more shared read for each step; one read of a znode for each opening; a second read of the recovered edits after a crash; one disk sync for each roll.
 
+`StepRateBenchmark`, without a delay of `fsync`, could not resolve that cost. It ran once each at a load average of about 200, and omits the step's extra read. With the records it made 196, 1,231 and 2,420 steps/s at 16, 128 and 512 threads; without them, 163, 1,012 and 1,445. The difference is noise.
+
 **Not covered.**
 - A loss of ZooKeeper's data together with the WAL, and edits that an older plugin acknowledged.
 - A WAL of `hbase:tallow_standby` that is lost while a later one, with the last mark, survives. The index of masked puts and the records of purges could then lack entries. This was not reproduced.

@@ -71,13 +71,14 @@ final class WalLossDetector {
     }
   }
 
-  /** Returns null for a region that has no applier's edits of its own. */
+  /** Returns null for a region that has no applier's edits of its own, or no cluster. */
   private synchronized @Nullable Opening findOpening(RegionCoprocessorEnvironment environment) {
     RegionInfo info = environment.getRegionInfo();
     if (opening == null
         && !info.getTable().isSystemTable()
         && RegionReplicaUtil.isDefaultReplica(info)
         && environment.getOnlineRegions() instanceof Server server
+        && server.getZooKeeper() != null
         && environment.getRegion() instanceof HRegion region) {
       EditRecordStore store = EditRecordStore.getInstance(server.getZooKeeper());
       opening =

@@ -127,6 +127,7 @@ class ClosedWalTest {
               case "isAborted", "isStopped" -> false;
               case "getRegion" -> onlineRegion.get();
               case "hashCode" -> System.identityHashCode(proxy);
+              case "getZooKeeper" -> null;
               default -> throw new UnsupportedOperationException(method.getName());
             });
   }
