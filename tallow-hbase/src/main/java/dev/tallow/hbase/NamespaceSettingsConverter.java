@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.apache.hadoop.hbase.NamespaceDescriptor;
 import org.apache.hadoop.hbase.NamespaceExistException;
+import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.client.Admin;
 import org.apache.hadoop.hbase.client.Connection;
@@ -54,6 +55,16 @@ public final class NamespaceSettingsConverter {
     private @Nullable TableName findTable(TableName source) {
       String qualifier = tableNames.get(source.getQualifierAsString());
       return qualifier == null ? null : TableName.valueOf(namespace, qualifier);
+    }
+  }
+
+  /** As {@link #read}, but a namespace that does not exist has the default settings. */
+  public static NamespaceSettings readOrDefault(Connection connection, String namespace)
+      throws IOException {
+    try {
+      return read(connection, namespace);
+    } catch (NamespaceNotFoundException e) {
+      return NamespaceSettings.DEFAULT;
     }
   }
 

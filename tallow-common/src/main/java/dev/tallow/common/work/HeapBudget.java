@@ -24,6 +24,20 @@ public final class HeapBudget {
    */
   public static final HeapBudget MERGES = new HeapBudget(Runtime.getRuntime().maxMemory() / 16 * 3);
 
+  /**
+   * Bounds the slices with a large WAL entry that sealing has read. A thread reserves from this
+   * budget and the next two only in that order.
+   */
+  public static final HeapBudget SEALED_SLICES =
+      new HeapBudget(Runtime.getRuntime().maxMemory() / 8);
+
+  /** Bounds the large frames of slices that sealing has decompressed. */
+  public static final HeapBudget SEALED_FRAMES =
+      new HeapBudget(Runtime.getRuntime().maxMemory() / 8);
+
+  /** Bounds the cell objects of the wide rows that sealing sorts. */
+  public static final HeapBudget SEALED_ROWS = new HeapBudget(Runtime.getRuntime().maxMemory() / 8);
+
   private final long capacityBytes;
   private final Lock lock = new ReentrantLock();
   private final Queue<Condition> waiters = new ArrayDeque<>();

@@ -6,7 +6,6 @@ import com.google.common.cache.LoadingCache;
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import dev.tallow.common.model.CellCursor;
 import dev.tallow.common.model.CellCursors;
-import dev.tallow.common.model.NamespaceSettings;
 import dev.tallow.common.model.Operation;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.hbase.HBaseSite;
@@ -43,7 +42,6 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.apache.hadoop.hbase.HConstants;
-import org.apache.hadoop.hbase.NamespaceNotFoundException;
 import org.apache.hadoop.hbase.ServerName;
 import org.apache.hadoop.io.IOUtils;
 import org.jspecify.annotations.Nullable;
@@ -107,7 +105,10 @@ public final class HBaseWalSource implements WalSource, Closeable {
         new StoredSampler(cluster, registry, new ReplicaLengths(cluster, executor));
     this.client = new SampleClient(site.getConfiguration());
     this.clockVerifier = ClockVerifier.createVerifier(site.getConfiguration(), client);
-    this.journal = new JournalReader(cluster, this::readNamespaceSettings);
+    this.journal =
+        new JournalReader(
+            cluster,
+            name -> NamespaceSettingsConverter.readOrDefault(this.site.getConnection(), name));
     this.readers =
         CacheBuilder.newBuilder()
             .expireAfterAccess(Duration.ofMinutes(10))
@@ -385,16 +386,23 @@ public final class HBaseWalSource implements WalSource, Closeable {
   }
 
   @Override
-  public Read reread(String server, String stream, WalPosition from, WalPosition end, long maxBytes)
+  public Read reread(
+      String server,
+      String stream,
+      WalPosition from,
+      WalPosition end,
+      long maxBytes,
+      Admission admission)
       throws IOException {
     try {
-      return read(server, stream, from, end, maxBytes);
+      return read(server, stream, from, end, maxBytes, admission);
     } catch (IOException e) {
       // A power loss can shorten a WAL, and a read beyond its end would fail for ever.
       if (!cluster.wals().isClosedBefore(WalFileName.parse(end.file()), end.offset())) {
         throw e;
       }
-      return read(server, stream, from, new WalPosition(end.file(), END_OF_FILE), maxBytes);
+      return read(
+          server, stream, from, new WalPosition(end.file(), END_OF_FILE), maxBytes, admission);
     }
   }
 
@@ -486,13 +494,5 @@ public final class HBaseWalSource implements WalSource, Closeable {
                 new AtomicBoolean(),
                 new HedgedSampler(name, executor),
                 new AtomicBoolean()));
-  }
-
-  private NamespaceSettings readNamespaceSettings(String namespace) throws IOException {
-    try {
-      return NamespaceSettingsConverter.read(site.getConnection(), namespace);
-    } catch (NamespaceNotFoundException e) {
-      return NamespaceSettings.DEFAULT;
-    }
   }
 }

@@ -26,14 +26,16 @@ record BatchReplay(WalSource source, Executor readers) {
 
   private record RangeResult(Map<String, SliceCodec> codecs, List<WalSource.Loss> losses) {}
 
-  /** Omits those of {@code tenants} that have no cells. */
-  Result replayBatch(HeldBatch batch, Set<String> tenants) throws IOException {
+  /** Omits those of {@code tenants} that have no cells. Charges large entries to {@code pass}. */
+  Result replayBatch(HeldBatch batch, Set<String> tenants, LargeEntryBudget.Pass pass)
+      throws IOException {
     // After a rollback of the spool, a batch can refer to a server that is retired.
     Set<String> servers = source.listServers();
     List<HeldBatch.ReadRange> ranges =
         batch.reads().stream().filter(range -> servers.contains(range.server())).toList();
     Map<HeldBatch.ReadRange, RangeResult> results = new HashMap<>();
-    IoFutures.callAll(prepareStreamReplays(ranges, tenants), readers).forEach(results::putAll);
+    IoFutures.callAll(prepareStreamReplays(ranges, tenants, pass), readers)
+        .forEach(results::putAll);
     Map<String, List<byte[]>> pieces = new HashMap<>();
     List<WalSource.Loss> losses = new ArrayList<>();
     for (HeldBatch.ReadRange range : ranges) {
@@ -55,7 +57,7 @@ record BatchReplay(WalSource source, Executor readers) {
 
   /** Returns one call for each stream, since a stream's reader has one position. */
   private List<Callable<Map<HeldBatch.ReadRange, RangeResult>>> prepareStreamReplays(
-      List<HeldBatch.ReadRange> ranges, Set<String> tenants) {
+      List<HeldBatch.ReadRange> ranges, Set<String> tenants, LargeEntryBudget.Pass pass) {
     List<Callable<Map<HeldBatch.ReadRange, RangeResult>>> replays = new ArrayList<>();
     for (Collection<HeldBatch.ReadRange> streamRanges :
         Multimaps.index(ranges, range -> new StreamId(range.server(), range.stream()))
@@ -65,7 +67,7 @@ record BatchReplay(WalSource source, Executor readers) {
           () -> {
             Map<HeldBatch.ReadRange, RangeResult> results = new HashMap<>();
             for (HeldBatch.ReadRange range : streamRanges) {
-              results.put(range, replayRange(range, tenants));
+              results.put(range, replayRange(range, tenants, pass));
             }
             return results;
           });
@@ -73,39 +75,74 @@ record BatchReplay(WalSource source, Executor readers) {
     return replays;
   }
 
-  private RangeResult replayRange(HeldBatch.ReadRange range, Set<String> tenants)
+  private RangeResult replayRange(
+      HeldBatch.ReadRange range, Set<String> tenants, LargeEntryBudget.Pass pass)
       throws IOException {
     List<WalSource.Loss> losses = new ArrayList<>();
     Map<String, SliceCodec> codecs = new HashMap<>();
     WalPosition position = range.from();
     long time = range.firstTime();
     while (true) {
-      WalSource.Read read =
-          source.reread(
-              range.server(), range.stream(), position, range.to(), PassReader.SOURCE_READ_BYTES);
-      losses.addAll(read.losses());
-      for (WalEntry entry : read.entries()) {
-        if (entry.payload() instanceof WalEntry.Cells cells) {
-          time = StreamRead.advanceTime(time, entry, range.clockOffsetMillis(), range.latestTime());
-          if (tenants.contains(entry.tenant())) {
-            codecs
-                .computeIfAbsent(entry.tenant(), tenant -> new SliceCodec(false))
-                .append(
-                    Slice.formatEpochKey(entry.table(), entry.epoch()),
-                    time,
-                    entry.sequenceId(),
-                    cells.cells());
+      try (LargeEntryBudget.Lease lease = pass.openLease()) {
+        WalSource.Read read =
+            source.reread(
+                range.server(),
+                range.stream(),
+                position,
+                range.to(),
+                PassReader.SOURCE_READ_BYTES,
+                lease);
+        losses.addAll(read.losses());
+        long previousBytes = sumRawBytes(codecs);
+        time = appendEntries(read.entries(), range, time, tenants, codecs);
+        // The frames, and their concatenation.
+        lease.retainBytes(2 * (sumRawBytes(codecs) - previousBytes));
+        if (read.reachedEnd()) {
+          codecs.values().forEach(SliceCodec::closeFrame);
+          return new RangeResult(codecs, losses);
+        }
+        if (lease.isRefused()) {
+          // The passes that can free space may need this thread for their writes.
+          if (!pass.hasSpace() || Thread.currentThread().isInterrupted()) {
+            throw new IOException(
+                "the replay of %s has no heap for the large entry at %s"
+                    .formatted(range, read.next()));
           }
+        } else if (read.next().equals(position)) {
+          throw new IOException(
+              "the replay of %s does not advance at %s".formatted(range, position));
+        }
+        position = read.next();
+      }
+    }
+  }
+
+  /** Returns the time of the last entry with cells, or {@code previousTime} without one. */
+  private static long appendEntries(
+      List<WalEntry> entries,
+      HeldBatch.ReadRange range,
+      long previousTime,
+      Set<String> tenants,
+      Map<String, SliceCodec> codecs) {
+    long time = previousTime;
+    for (WalEntry entry : entries) {
+      if (entry.payload() instanceof WalEntry.Cells cells) {
+        time = StreamRead.advanceTime(time, entry, range.clockOffsetMillis(), range.latestTime());
+        if (tenants.contains(entry.tenant())) {
+          codecs
+              .computeIfAbsent(entry.tenant(), tenant -> new SliceCodec(false))
+              .append(
+                  Slice.formatEpochKey(entry.table(), entry.epoch()),
+                  time,
+                  entry.sequenceId(),
+                  cells.cells());
         }
       }
-      if (read.reachedEnd()) {
-        codecs.values().forEach(SliceCodec::closeFrame);
-        return new RangeResult(codecs, losses);
-      }
-      if (read.next().equals(position)) {
-        throw new IOException("the replay of %s does not advance at %s".formatted(range, position));
-      }
-      position = read.next();
     }
+    return time;
+  }
+
+  private static long sumRawBytes(Map<String, SliceCodec> codecs) {
+    return codecs.values().stream().mapToLong(SliceCodec::getRawBytes).sum();
   }
 }

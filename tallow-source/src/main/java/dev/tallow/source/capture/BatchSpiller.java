@@ -92,6 +92,12 @@ public final class BatchSpiller {
     if (!isDue()) {
       return;
     }
+    try (LargeEntryBudget.Pass pass = LargeEntryBudget.PROCESS.openReplayPass()) {
+      spillBatches(pass);
+    }
+  }
+
+  private void spillBatches(LargeEntryBudget.Pass pass) throws IOException {
     long startNanos = System.nanoTime();
     ShardState state = shard.getState();
     retainSlices(state);
@@ -110,11 +116,11 @@ public final class BatchSpiller {
                   slice -> slice.extent() != null && slice.extent().batch().equals(batch.name()))
               .toList();
       freeBytes -= sumBytes(slices);
-      if (freeBytes < 0) {
+      if (freeBytes < 0 || (pass.hasRetainedBytes() && pass.isBudgetFull())) {
         break;
       }
       removed.addAll(slices);
-      BatchReplay.Result result = readContents(batch, slices, failedHolders);
+      BatchReplay.Result result = readContents(batch, slices, failedHolders, pass);
       for (Slice slice : slices) {
         byte[] content = result.contents().get(slice.tenant());
         if (content != null && Checksums.compute(content) == getExtent(slice).checksum()) {
@@ -143,7 +149,11 @@ public final class BatchSpiller {
 
   /** A holder that fails is added to {@code failedHolders}, so that it costs only one timeout. */
   private BatchReplay.Result readContents(
-      HeldBatch batch, List<Slice> slices, Set<HeldBatch.Holder> failedHolders) throws IOException {
+      HeldBatch batch,
+      List<Slice> slices,
+      Set<HeldBatch.Holder> failedHolders,
+      LargeEntryBudget.Pass pass)
+      throws IOException {
     BatchMemory memory = shards.getExchange().getMemory();
     if (!memory.hasBatch(batch.name())) {
       if (shards.getExchange().isPeer(batch.holder()) && !failedHolders.contains(batch.holder())) {
@@ -155,7 +165,7 @@ public final class BatchSpiller {
         }
       }
       return replay.replayBatch(
-          batch, slices.stream().map(Slice::tenant).collect(Collectors.toSet()));
+          batch, slices.stream().map(Slice::tenant).collect(Collectors.toSet()), pass);
     }
     Map<String, byte[]> contents = new HashMap<>();
     for (Slice slice : slices) {

@@ -5,8 +5,8 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds the heap that large WAL entries take in all capture passes of a process. An entry is
- * atomic, so the byte limits of a pass apply only between entries. Thread-safe.
+ * Bounds the heap that large WAL entries take in all capture passes and replays of a process. An
+ * entry is atomic, so the byte limits of a pass apply only between entries. Thread-safe.
  */
 final class LargeEntryBudget {
   /** The objects of the largest entry that HBase accepts by default can take half of this. */
@@ -28,13 +28,47 @@ final class LargeEntryBudget {
   }
 
   Pass openPass() {
-    return new Pass();
+    return new Pass(false);
+  }
+
+  /** A replay cannot end before an entry, so once it holds bytes, it needs no further space. */
+  Pass openReplayPass() {
+    return new Pass(true);
   }
 
   /** Counts the encoded reads of one pass until its batches are written. */
   final class Pass implements AutoCloseable {
+    private final boolean isReplay;
     private long passBytes;
     private boolean closed;
+
+    private Pass(boolean isReplay) {
+      this.isReplay = isReplay;
+    }
+
+    /** Whether the encoded reads of all passes fill the budget. */
+    boolean isBudgetFull() {
+      synchronized (LargeEntryBudget.this) {
+        return encodedBytes >= maxEncodedBytes;
+      }
+    }
+
+    /** Whether a lease of this pass would wait for nothing but a decoder. */
+    boolean hasSpace() {
+      synchronized (LargeEntryBudget.this) {
+        return !closed && !needsSpace();
+      }
+    }
+
+    boolean hasRetainedBytes() {
+      synchronized (LargeEntryBudget.this) {
+        return passBytes > 0;
+      }
+    }
+
+    private boolean needsSpace() {
+      return isBudgetFull() && !(isReplay && hasRetainedBytes());
+    }
 
     Lease openLease() {
       return new Lease(this);
@@ -43,7 +77,7 @@ final class LargeEntryBudget {
     /** A pass that holds bytes does not wait, because only the end of a pass frees any. */
     private boolean waitForSpace(long deadlineNanos) throws InterruptedException {
       synchronized (LargeEntryBudget.this) {
-        while (encodedBytes >= maxEncodedBytes) {
+        while (needsSpace()) {
           long remainingNanos = deadlineNanos - System.nanoTime();
           if (passBytes > 0 || remainingNanos <= 0) {
             return false;

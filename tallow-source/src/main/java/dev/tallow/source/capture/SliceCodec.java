@@ -7,6 +7,7 @@ import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.store.CorruptObjectException;
+import dev.tallow.common.work.HeapBudget;
 import dev.tallow.common.work.ObjectPool;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -180,7 +181,7 @@ public final class SliceCodec {
       } else if (tag == ENTRY || tag == ENTRY_WITH_DISCARDS) {
         decodeEntry(input, floor, visitor);
       } else if (tag == FRAME && allowFrames) {
-        decodeRecords(decompressFrame(input), visitor, false);
+        decodeFrame(input, visitor);
       } else {
         throw new IOException(
             "a capture batch has the unknown record tag " + tag + "; upgrade this agent");
@@ -188,8 +189,16 @@ public final class SliceCodec {
     }
   }
 
-  private static ByteBuffer decompressFrame(ByteBuffer input) throws IOException {
+  private static void decodeFrame(ByteBuffer input, Visitor visitor) throws IOException {
     int rawLength = input.getInt();
+    // A growing buffer ends with a copy of itself.
+    long heapBytes = rawLength > MAX_PREALLOCATED_BYTES ? 2L * rawLength : 0;
+    try (var unused = HeapBudget.SEALED_FRAMES.reserveBytes(heapBytes)) {
+      decodeRecords(decompressFrame(input, rawLength), visitor, false);
+    }
+  }
+
+  private static ByteBuffer decompressFrame(ByteBuffer input, int rawLength) throws IOException {
     int length = input.getInt();
     int offset = CellCodec.skipBytes(input, length);
     byte[] records;

@@ -154,9 +154,14 @@ public interface WalSource {
    * the WAL has lost some of them, it returns the others and reaches the end.
    */
   default Read reread(
-      String server, String stream, WalPosition from, WalPosition end, long maxBytes)
+      String server,
+      String stream,
+      WalPosition from,
+      WalPosition end,
+      long maxBytes,
+      Admission admission)
       throws IOException {
-    return read(server, stream, from, end, maxBytes);
+    return read(server, stream, from, end, maxBytes, admission);
   }
 
   /** Whether a stream that is read up to {@code position} is known to be read up to {@code end}. */

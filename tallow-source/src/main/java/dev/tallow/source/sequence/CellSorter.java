@@ -2,7 +2,10 @@ package dev.tallow.source.sequence;
 
 import dev.tallow.common.model.Cell;
 import dev.tallow.common.store.RunFormat;
+import dev.tallow.common.work.HeapBudget;
 import dev.tallow.source.capture.CellCodec;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class CellSorter {
   private static final int BUFFER_BYTES = 256 << 10;
   private static final int GROUP_HEAP_BYTES = 64;
+
+  /** A decoded cell without its fields' bytes, which the size of a part bounds. */
+  private static final long CELL_HEAP_BYTES = 128;
+
   private static final BlockingQueue<ByteBuffer> IDLE_BUFFERS = new ArrayBlockingQueue<>(512);
 
   private final Map<String, List<RowGroup>> groupsByTable = new TreeMap<>();
@@ -127,15 +134,25 @@ final class CellSorter {
   private static void appendTable(String table, List<RowGroup> groups, RunFormat.Writer writer) {
     groups.sort(RowGroup::compareRows);
     List<Cell> row = new ArrayList<>();
+    int rowStart = 0;
+    long cellCount = 0;
     for (int index = 0; index < groups.size(); index++) {
       RowGroup group = groups.get(index);
-      group.readCells(row);
+      cellCount += group.cellCount;
       if (index + 1 == groups.size() || group.compareRows(groups.get(index + 1)) != 0) {
-        row.sort(Cell.ORDER);
-        for (Cell cell : row) {
-          writer.append(table, cell);
+        try (var unused = HeapBudget.SEALED_ROWS.reserveBytes(cellCount * CELL_HEAP_BYTES)) {
+          while (rowStart <= index) {
+            groups.get(rowStart++).readCells(row);
+          }
+          row.sort(Cell.ORDER);
+          for (Cell cell : row) {
+            writer.append(table, cell);
+          }
+          row.clear();
+        } catch (InterruptedIOException e) {
+          throw new UncheckedIOException(e);
         }
-        row.clear();
+        cellCount = 0;
       }
     }
   }

@@ -11,6 +11,7 @@ import dev.tallow.common.model.TimedOperation;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.IoFutures;
 import dev.tallow.common.store.Storage;
+import dev.tallow.common.work.HeapBudget;
 import dev.tallow.common.work.LogStage;
 import dev.tallow.source.capture.HeldBatch;
 import dev.tallow.source.capture.Shards;
@@ -140,24 +141,30 @@ final class SegmentBuilder {
     Queue<SliceRead> reads = new ArrayDeque<>();
     long prefetchedBytes = 0;
     for (Slice.Extent extent : cells.extents()) {
-      long startNanos = System.nanoTime();
-      reads.add(
-          new SliceRead(
-              extent,
-              reader
-                  .startRead(extent)
-                  .whenComplete(
-                      (content, failure) -> LogStage.SLICE_READ.recordSince(startNanos))));
-      prefetchedBytes += extent.length();
-      while (reads.size() >= MAX_PREFETCH_COUNT || prefetchedBytes > MAX_PREFETCH_BYTES) {
-        byte[] content = waitForSlice(tenant, reads.remove());
-        prefetchedBytes -= content.length;
-        addCells(content, cells, writer);
+      // A slice above the prefetch limit is decoded before the next read starts.
+      long heapBytes = extent.length() > MAX_PREFETCH_BYTES ? extent.length() : 0;
+      try (var unused = HeapBudget.SEALED_SLICES.reserveBytes(heapBytes)) {
+        reads.add(startSliceRead(extent));
+        prefetchedBytes += extent.length();
+        while (reads.size() >= MAX_PREFETCH_COUNT || prefetchedBytes > MAX_PREFETCH_BYTES) {
+          byte[] content = waitForSlice(tenant, reads.remove());
+          prefetchedBytes -= content.length;
+          addCells(content, cells, writer);
+        }
       }
     }
     while (!reads.isEmpty()) {
       addCells(waitForSlice(tenant, reads.remove()), cells, writer);
     }
+  }
+
+  private SliceRead startSliceRead(Slice.Extent extent) {
+    long startNanos = System.nanoTime();
+    return new SliceRead(
+        extent,
+        reader
+            .startRead(extent)
+            .whenComplete((content, failure) -> LogStage.SLICE_READ.recordSince(startNanos)));
   }
 
   private byte[] waitForSlice(TenantId tenant, SliceRead read) throws IOException {

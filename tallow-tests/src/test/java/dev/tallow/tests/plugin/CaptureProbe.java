@@ -79,7 +79,15 @@ final class CaptureProbe {
         while (from != null && !source.isJournal(server)) {
           WalSource.Read read = source.read(server, end.getKey(), from, end.getValue(), 1);
           for (WalEntry entry :
-              source.reread(server, end.getKey(), from, read.next(), Long.MAX_VALUE).entries()) {
+              source
+                  .reread(
+                      server,
+                      end.getKey(),
+                      from,
+                      read.next(),
+                      Long.MAX_VALUE,
+                      WalSource.Admission.UNLIMITED)
+                  .entries()) {
             if (entry.tenant().equals(tenant) && entry.payload() instanceof WalEntry.Cells found) {
               cells.addAll(found.cells());
             }

@@ -130,7 +130,13 @@ record SimulatedWalSource(SimulatedCluster cluster, SimulatedProcess process, Pl
   }
 
   @Override
-  public Read reread(String server, String stream, WalPosition from, WalPosition end, long maxBytes)
+  public Read reread(
+      String server,
+      String stream,
+      WalPosition from,
+      WalPosition end,
+      long maxBytes,
+      Admission admission)
       throws IOException {
     SimulatedRegionServer target = getServer(server);
     return target.reread(from.offset(), end.offset(), maxBytes);
