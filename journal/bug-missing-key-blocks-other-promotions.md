@@ -6,4 +6,4 @@
 - **Fix.** `TenantLoops` has the two loops. `readEach` skips a tenant that it cannot read, and `runEach` throws only after the last tenant. Unknown is never taken for "no": an unreadable catalog keeps its namespace in the remote capture, and keeps every overflow log. A hold of an unreadable tenant is recorded outside the repository, and takes effect when the catalog returns; the command fails and names it. A release leaves that tenant's hold.
 - **Cost.** None while all catalogs are readable.
 - **Not covered.** A catalog whose read hangs, instead of failing, still delays these loops by the storage's timeout.
-- **Tests.** `UnreadableTenantTest`, `RemoteSelectionTest.catalogWithoutItsKeyIsExpectedAndHidesNoOther`, `AllTenantsCommandTest`.
+- **Tests.** `UnreadableTenantTest`, `RemoteSelectionTest.catalogWithoutItsKeyIsExpectedAndHidesNoOther`, `AllTenantsCommandTest`, `TenantIsolationIT.tenantWithoutItsKeyBlocksNoOperationOfABystander`.

@@ -6,10 +6,11 @@ import dev.tallow.common.work.KeyedJob;
 import dev.tallow.common.work.TaskRunner;
 import java.io.IOException;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Runs the steps of restores on separate threads for each target site, because a site that stops
- * answering blocks its steps for as long as its clients retry.
+ * Runs the steps of restores on separate threads for each target site and for each file system of
+ * exports, because one that stops answering blocks its steps for as long as its clients retry.
  */
 public final class RestoreScheduler {
   private static final int JOB_THREADS = 16;
@@ -19,12 +20,10 @@ public final class RestoreScheduler {
   private final RestoreRunner runner;
   private final Workers remoteWorkers;
   private final Workers sourceWorkers;
-  private final Workers exportWorkers;
-  private final Map<String, RestoreRequest.Site> sitesByJob =
-      CacheBuilder.newBuilder()
-          .maximumSize(MAX_CACHED_SITES)
-          .<String, RestoreRequest.Site>build()
-          .asMap();
+  private final TaskRunner tasks;
+  private final Map<String, Workers> exportWorkersByFileSystem = new ConcurrentHashMap<>();
+  private final Map<String, Workers> workersByJob =
+      CacheBuilder.newBuilder().maximumSize(MAX_CACHED_SITES).<String, Workers>build().asMap();
 
   private record Workers(KeyedJob<String> jobs, KeyedJob<RestoreRunner.Step> ranges) {}
 
@@ -33,7 +32,7 @@ public final class RestoreScheduler {
     this.runner = runner;
     this.remoteWorkers = createWorkers(tasks, "restore");
     this.sourceWorkers = createWorkers(tasks, "source-restore");
-    this.exportWorkers = createWorkers(tasks, "export");
+    this.tasks = tasks;
   }
 
   private Workers createWorkers(TaskRunner tasks, String name) {
@@ -53,21 +52,28 @@ public final class RestoreScheduler {
 
   private Workers selectWorkers(String id) {
     try {
-      if (!sitesByJob.containsKey(id)) {
+      if (!workersByJob.containsKey(id)) {
         context
             .store()
             .getDirectory()
             .findSpec(id)
-            .ifPresent(spec -> sitesByJob.put(id, spec.request().site()));
+            .ifPresent(spec -> workersByJob.put(id, getWorkers(spec.request())));
       }
     } catch (IOException e) {
       // The step reads the spec too, and reports the failure.
       return sourceWorkers;
     }
-    return switch (sitesByJob.getOrDefault(id, RestoreRequest.Site.REMOTE)) {
+    return workersByJob.getOrDefault(id, remoteWorkers);
+  }
+
+  private Workers getWorkers(RestoreRequest request) {
+    return switch (request.site()) {
       case REMOTE -> remoteWorkers;
       case SOURCE -> sourceWorkers;
-      case HFILE_EXPORT, JSONL_EXPORT -> exportWorkers;
+      case HFILE_EXPORT, JSONL_EXPORT ->
+          exportWorkersByFileSystem.computeIfAbsent(
+              request.toNamespace().replaceFirst("(?s)(://[^/]*)/.*", "$1"),
+              fileSystem -> createWorkers(tasks, "export"));
     };
   }
 }

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs whole jobs on a repository, with faults at exact steps. */
 class RevertRunnerTest {
@@ -273,6 +274,20 @@ class RevertRunnerTest {
     assertThat(job.totals().restoredCellCount()).isEqualTo(columnCount - 1);
     assertThat(source.puts.size()).isEqualTo(columnCount - 1);
     assertThat(source.puts.containsKey(lastColumn)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(value = "counts are stored per row", withExceptions = AssertionError.class)
+  void rowOverTheLimitReportsItsFinishedSlices() throws IOException {
+    RevertSpec spec = submitJob(putColumns(200_100), deleteRow());
+    AtomicLong reportedCount = new AtomicLong();
+    ScriptedSource.Hook recordCount =
+        () -> reportedCount.set(store.readJob(spec).totals().restoredCellCount());
+    source.afterWrite = () -> source.beforeWrite = recordCount;
+
+    runJob(spec);
+
+    assertThat(reportedCount).hasPositiveValue();
   }
 
   @Test

@@ -11,8 +11,8 @@ import java.util.Set;
  * two of its ticks, and up to one more. Not thread-safe.
  *
  * <p>Silence is measured between this member's own heartbeats, which ZooKeeper delivers in one
- * order with the others'. So neither a pause of this process nor one of ZooKeeper makes a member
- * silent.
+ * order with the others'. So neither a pause of this process nor one of the whole ensemble makes a
+ * member silent. A pause of the one ZooKeeper server that a member uses does.
  */
 final class MemberHeartbeats {
   static final Duration INTERVAL = Duration.ofMillis(500);

@@ -47,7 +47,7 @@ public final class ZooKeeperOwnership implements Ownership, Closeable {
   private static final int CONNECT_TIMEOUT_SECONDS = 10;
 
   /** A new session costs a member all its caches, so a short pause must not end the old one. */
-  private static final int MIN_SESSION_TIMEOUT_MILLIS = 6_000;
+  static final int MIN_SESSION_TIMEOUT_MILLIS = 6_000;
 
   private final String self;
   private final MemberGroup group;

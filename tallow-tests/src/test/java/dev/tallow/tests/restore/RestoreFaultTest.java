@@ -151,6 +151,24 @@ class RestoreFaultTest {
   }
 
   @Test
+  void blockedExportDelaysNoExportToAnotherFileSystem() throws Exception {
+    blockedSite = RestoreRequest.Site.HFILE_EXPORT;
+    try (TaskRunner tasks = new TaskRunner()) {
+      RestoreScheduler scheduler =
+          new RestoreScheduler(context, new RestoreRunner(context, Runnable::run), tasks);
+      tasks.repeat("listing", () -> Duration.ofMillis(50), scheduler::wakeOwnedSteps);
+      submitRestore(blockedSite, "hdfs://silent/export");
+      sourceLoadStarted.await();
+
+      String id = submitRestore(RestoreRequest.Site.JSONL_EXPORT, "hdfs://healthy/export");
+
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> restores.getJob(id).state() == RestoreStatus.State.COMPLETE);
+    }
+  }
+
+  @Test
   void onlyARangeWithHugeCellsWaitsForTheServersHeapBudget() throws Exception {
     RestoreRunner runner = new RestoreRunner(context, Runnable::run);
     String smallId = submitRestore(RestoreRequest.Site.REMOTE);
@@ -416,9 +434,13 @@ class RestoreFaultTest {
   }
 
   private String submitRestore(RestoreRequest.Site site) throws IOException {
+    return submitRestore(site, "copy");
+  }
+
+  private String submitRestore(RestoreRequest.Site site, String target) throws IOException {
     return restores
         .submit(
-            new RestoreRequest("acme", null, null, "copy", null, null, KeyRange.ALL, false, site))
+            new RestoreRequest("acme", null, null, target, null, null, KeyRange.ALL, false, site))
         .id();
   }
 
