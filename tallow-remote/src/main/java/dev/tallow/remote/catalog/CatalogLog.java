@@ -104,6 +104,7 @@ final class CatalogLog {
     log.refresh();
     try {
       openLog().refresh();
+      references.readCatalogObjects();
       return Optional.empty();
     } catch (CorruptObjectException | UnreadableObjectException e) {
       return Optional.of(String.valueOf(e.getMessage()));

@@ -1,6 +1,7 @@
 package dev.tallow.remote.catalog;
 
 import com.google.common.hash.Hashing;
+import dev.tallow.common.log.LogChecker;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.Segment;
 import dev.tallow.common.store.CorruptObjectException;
@@ -198,6 +199,11 @@ public final class ReferenceChecker {
         : Optional.of(
             "the catalog has no record of the stored fulls %s in %s, so no orphan is deleted; put back a copy of the catalog that has them, or delete those directories"
                 .formatted(unrecorded, directory));
+  }
+
+  /** See {@link LogChecker#readCurrentObjects}. */
+  void readCatalogObjects() throws IOException {
+    LogChecker.readCurrentObjects(objects, directory + "/catalog");
   }
 
   public PageStore getPageStore() {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Damage to the stored objects that a running server only caches: a catalog and its keys. */
@@ -100,6 +101,17 @@ class CachedObjectRepairTest {
     fixture.time.addAndGet(Duration.ofHours(1).toMillis());
 
     scrubber.runOnce(TENANT);
+
+    assertRestartRestoresTheLog();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"checkpoint, checkpoint-copy", "checkpoint-copy, checkpoint", "copy, commit"})
+  void catalogSurvivesTheDamageOfEachObjectAndItsCopyInTurn(String first, String second)
+      throws IOException {
+    damageFiles("tenants/*/catalog/*." + first);
+    assertThat(verifyTenant()).isEmpty();
+    damageFiles("tenants/*/catalog/*." + second);
 
     assertRestartRestoresTheLog();
   }
