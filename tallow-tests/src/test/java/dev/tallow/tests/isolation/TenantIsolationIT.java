@@ -420,6 +420,18 @@ class TenantIsolationIT {
     }
   }
 
+  @Test
+  @Order(Order.DEFAULT + 3)
+  void silentExportDestinationBlocksNoOperationOfABystander() throws Exception {
+    new BystanderCases(FIXTURE).checkSilentDestination();
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 4)
+  void tenantWithoutItsKeyBlocksNoOperationOfABystander() throws Exception {
+    new BystanderCases(FIXTURE).checkUnreadableTenant();
+  }
+
   private static UserPermission createGrant(String user, Permission.Builder permission) {
     return new UserPermission(
         user, permission.withActions(Permission.Action.READ, Permission.Action.WRITE).build());
