@@ -103,7 +103,8 @@ final class GroupMachine implements CommitLog.StateMachine<GroupState, GroupChan
     } else if (change instanceof GroupChange.Append append) {
       appendFrames(state, append, tails);
       packs = addPack(state, append.pack());
-      if (append.pack() != null) {
+      // Before format 6, a confirmed commit had no copy, and no nextSequence.
+      if (append.pack() != null && append.nextSequence() != null) {
         Map<Long, Tail> previous = Maps.filterKeys(state.tails(), append.ends()::containsKey);
         lastAppend = new GroupState.LastAppend(append.pack(), new TreeMap<>(previous));
       }

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
@@ -25,6 +26,9 @@ final class ObjectCopier {
    * An object is in the heap as it was read, decrypted, encrypted again and as a request's body.
    */
   private static final int HEAP_FACTOR = 4;
+
+  /** Other names count as records, whose corruption must be reported. */
+  private static final Pattern TEMPORARY_NAME = Pattern.compile("^\\.|\\._COPYING_$");
 
   private final ObjectStore source;
   private final ObjectStore destination;
@@ -85,7 +89,10 @@ final class ObjectCopier {
             .map(ObjectStore.Entry::name)
             .collect(Collectors.toSet());
     return mapAll(
-        entries.stream().filter(entry -> !copiedNames.contains(entry.name())).toList(),
+        entries.stream()
+            .filter(entry -> !copiedNames.contains(entry.name()))
+            .filter(entry -> !TEMPORARY_NAME.matcher(entry.name()).find())
+            .toList(),
         entry -> {
           String path = directory + "/" + entry.name();
           if (entry.directory()) {

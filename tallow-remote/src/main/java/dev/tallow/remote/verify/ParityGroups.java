@@ -3,6 +3,7 @@ package dev.tallow.remote.verify;
 import com.dynatrace.hash4j.hashing.HashStream64;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Striped;
 import dev.tallow.common.store.Checksums;
 import dev.tallow.common.store.CorruptObjectException;
 import dev.tallow.common.store.ObjectStore;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
+import java.util.concurrent.locks.Lock;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -34,6 +36,11 @@ record ParityGroups(TenantRepository catalog) {
 
   /** A process holds one parity object at a time, which bounds its memory. */
   private static final Object BUFFER_LOCK = new Object();
+
+  /**
+   * By tenant. A listing during {@link #removeMembers} would make the new group look like garbage.
+   */
+  private static final Striped<Lock> REPLACEMENT_LOCKS = Striped.lazyWeakLock(1 << 16);
 
   /** An object as it was read; {@code name} is relative to the tenant's directory. */
   record Member(String name, int size, long checksum) {}
@@ -170,6 +177,8 @@ record ParityGroups(TenantRepository catalog) {
   void removeMembers(Group group, List<Member> removed) throws IOException {
     synchronized (BUFFER_LOCK) {
       XorBuffer buffer = new XorBuffer();
+      Lock lock = REPLACEMENT_LOCKS.get(catalog.getTenant());
+      lock.lock();
       try {
         for (Member member : Iterables.concat(List.of(group.parity()), removed)) {
           if (!buffer.addObject(member.name()).equals(member)) {
@@ -179,10 +188,13 @@ record ParityGroups(TenantRepository catalog) {
         List<Member> kept = group.members().stream().filter(m -> !removed.contains(m)).toList();
         int size = kept.stream().mapToInt(Member::size).max().orElseThrow();
         storeGroup(Arrays.copyOf(buffer.content, size), kept);
+        deleteGroup(group);
       } catch (FileNotFoundException | CorruptObjectException e) {
         LOG.warn("parity {} is deleted: {}", getPath(group.parity().name()), e.toString());
+        deleteGroup(group);
+      } finally {
+        lock.unlock();
       }
-      deleteGroup(group);
     }
   }
 
@@ -258,9 +270,15 @@ record ParityGroups(TenantRepository catalog) {
   }
 
   Set<String> listNames() throws IOException {
-    return getObjects().list(getPath(RepositoryLayout.PARITY)).stream()
-        .map(entry -> RepositoryLayout.PARITY + "/" + entry.name())
-        .collect(Collectors.toCollection(TreeSet::new));
+    Lock lock = REPLACEMENT_LOCKS.get(catalog.getTenant());
+    lock.lock();
+    try {
+      return getObjects().list(getPath(RepositoryLayout.PARITY)).stream()
+          .map(entry -> RepositoryLayout.PARITY + "/" + entry.name())
+          .collect(Collectors.toCollection(TreeSet::new));
+    } finally {
+      lock.unlock();
+    }
   }
 
   private String getPath(String name) {

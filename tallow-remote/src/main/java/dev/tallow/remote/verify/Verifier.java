@@ -12,6 +12,7 @@ import dev.tallow.remote.catalog.Damage;
 import dev.tallow.remote.catalog.PinLease;
 import dev.tallow.remote.catalog.Quarantine;
 import dev.tallow.remote.catalog.Repository;
+import dev.tallow.remote.catalog.RepositoryLayout;
 import dev.tallow.remote.catalog.Suspects;
 import dev.tallow.remote.catalog.TenantRepository;
 import dev.tallow.remote.catalog.Window;
@@ -84,7 +85,7 @@ public final class Verifier {
     CatalogState stored = catalog.refreshLog();
     catalog
         .getReferenceChecker()
-        .describeUnrecordedFulls(stored, fullDirectories)
+        .describeUnrecordedFulls(stored, selectOlderThanCatalog(stored, fullDirectories))
         .ifPresent(problems::add);
     if (!problems.isEmpty() && stored.backups().isEmpty() && stored.log().isEmpty()) {
       // A pin would start a new catalog where the lost one has to be put back.
@@ -128,6 +129,18 @@ public final class Verifier {
         concatenateLists(problems, pass.getProblems()),
         quarantinePass.getProblems(),
         Chains.listWindows(state));
+  }
+
+  /** An interrupted copy leaves newer fulls without a record. Ids sort by their start times. */
+  private static List<String> selectOlderThanCatalog(CatalogState state, List<String> directories) {
+    List<String> recorded =
+        state.backups().stream()
+            .filter(Backup::isFull)
+            .map(full -> RepositoryLayout.FULLS + "/" + full.id())
+            .toList();
+    return directories.stream()
+        .filter(directory -> recorded.stream().allMatch(other -> directory.compareTo(other) < 0))
+        .toList();
   }
 
   /**

@@ -49,6 +49,14 @@ class CopyDamageTest {
     }
   }
 
+  @Test
+  void temporaryFilesOfACopyToolDoNotFailTheRun() throws IOException {
+    openFiles("source").create("access/audit/.entry.Xa41bQ", new byte[1]);
+    openFiles("source").create("monitoring/history/1-2._COPYING_", new byte[1]);
+
+    assertThat(copyRepository().matchesSource()).isTrue();
+  }
+
   private RepositoryCopier.Result copyRepository() throws IOException {
     return new RepositoryCopier(
             openFiles("source"), openFiles("copy"), keys, Runnable::run, fixture.clock)

@@ -10,8 +10,10 @@ import dev.tallow.common.crypto.MasterKeys;
 import dev.tallow.common.log.RedundantLogStore;
 import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.store.ObjectStore;
+import dev.tallow.remote.catalog.Backup;
 import dev.tallow.remote.catalog.Chains;
 import dev.tallow.remote.catalog.RepositoryFixture;
+import dev.tallow.remote.catalog.RepositoryLayout;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -132,6 +134,14 @@ class CachedObjectRepairTest {
 
     assertThat(verifyTenant()).singleElement().asString().contains("no record of the stored fulls");
     assertThat(directory.resolve(catalog)).doesNotExist();
+  }
+
+  @Test
+  void newerFullOfAnInterruptedCopyIsNoDamage() throws IOException {
+    String id = RepositoryLayout.newBackupId(TENANT, 'f', fixture.time.get());
+    fixture.writeManifest(TENANT, id, new Backup.Stored("manifest", 1, 2));
+
+    assertThat(verifyTenant()).isEmpty();
   }
 
   @Test

@@ -7,6 +7,8 @@ import dev.tallow.common.objectstore.FileObjectStore;
 import dev.tallow.common.work.Task;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** An older copy replaces the store during a group commit. */
@@ -34,6 +36,17 @@ class RevokedFrameTest extends GroupLogFixture {
         });
     assertThatThrownBy(() -> first.commitFrame(ACME, createFrame(ACME, 10)))
         .hasMessageContaining("the writer dies");
+  }
+
+  @Test
+  void appendOfFormat5IsNeverRevoked() throws IOException {
+    String log = first.writer.getLogName();
+    Pack pack = new Pack(Pack.Kind.SHARED, 0, 1, 0, 0);
+    GroupChange append = new GroupChange.Append(pack, Map.of(), Map.of(), Map.of(), null);
+
+    GroupState state = first.logs.openLog(log).commitAfter(() -> {}, s -> List.of(append)).state();
+
+    assertThat(first.logs.needsRevocation(log, state)).isFalse();
   }
 
   @Test
