@@ -6,4 +6,4 @@
 - **Fix:** It fails 20 s after its timeout, names what the request waits for, and advises the promotion of the other site, which loses nothing. An activation without a failure gets twice the timeout.
 - **No automatic fix for a lost target:** The servers cannot tell a target that never got its record from one that got it and then lost the link. Its clients may be writing, so reopening the old primary can give two. Only a lease would decide that, and [every outage of the servers would then stop the clients](either-site-activation.md).
 - **Tried for a lost old primary:** Activating the target without it, since it is already fenced. `PrimarySimulationTest` passed with that change, but a scripted history did not: the repository returns to the drain, and the remote HBase stops answering the servers. The drain's timeout then reopens the old primary, and both are writable. Without the change, the same history has one primary.
-- **Test:** `SwitchoverTimeoutTest`.
+- **Test:** `SwitchoverTimeoutTest`, and `LastRequestTest`, whose case without an operator is expected to fail.

@@ -27,6 +27,8 @@ One generator and one set of checks, `CommandSequence`, know only what a command
 | processes | [A switchover outlasts its timeout](bug-switchover-outlasts-timeout.md), and [misleading messages](bug-command-messages-mislead.md) |
 | processes | `tenant erase` waited over 150 s while the remote HBase was down. It has no timeout, and this is open. |
 
+Of the first 2,000 seeds of the simulation, 1376 and 1523 still fail: the repository is replaced, and the source lost, within a second of a forced promotion of the source. [The remote site then stays primary](bug-older-repository-reports-false-primary.md).
+
 ## What the checks accept
 
 - After a rollback that loses a running activation, no site is writable until the operator promotes one. Both sites look as they would after a rollback of the new primary.

@@ -1,6 +1,7 @@
 package dev.tallow.remote.primary;
 
 import dev.tallow.common.model.Drain;
+import dev.tallow.common.model.Failover;
 import dev.tallow.common.model.RefusedException;
 import dev.tallow.common.model.TenantId;
 import dev.tallow.common.primary.PrimaryRecord;
@@ -9,6 +10,7 @@ import dev.tallow.common.primary.SiteRecord;
 import dev.tallow.common.primary.SiteRole;
 import dev.tallow.common.primary.Switchover;
 import dev.tallow.common.primary.Term;
+import dev.tallow.remote.catalog.Catalog;
 import dev.tallow.remote.catalog.CatalogChange;
 import dev.tallow.remote.catalog.CatalogState;
 import dev.tallow.remote.catalog.CatalogUpdate;
@@ -40,6 +42,17 @@ public final class Promotions {
           "the %s site of tenant %s is fenced, and lacks the primary's later writes; add --keep-copy to promote it as it is"
               .formatted(target, tenant.name()));
     }
+  }
+
+  /** Returns {@code tenant}, or the origin of a branch whose sites already have records. */
+  public static TenantId selectTenant(Catalog catalog, TenantId tenant) throws IOException {
+    Failover failover = catalog.findControls(tenant).failover();
+    return failover != null
+            && failover.isActive()
+            && catalog.listTenants().contains(failover.origin())
+            && catalog.findControls(failover.origin()).primary() != null
+        ? failover.origin()
+        : tenant;
   }
 
   /** Replaces any other pending request. A repeated one starts no second drain. */
@@ -162,7 +175,7 @@ public final class Promotions {
     }
     maybeEndDrainOfRemoteSite(coordinator, state);
     // The applier fails if the repository has lost a later term, which only the coordinator finds.
-    if (state.standby().error() == null) {
+    if (state.standby().error() == null && !hasLostFailback(state)) {
       return PrimaryCoordinator.Outcome.ofWait("the standby is applying its last log");
     }
     PrimaryCoordinator.Outcome outcome = coordinator.runOnce();
@@ -186,7 +199,9 @@ public final class Promotions {
     SiteRecord copy = view.copy();
     if (copy == null
         || !view.isAhead()
-        || (record.getPrimarySite() != target && copy.role() == SiteRole.STANDBY)) {
+        || (record.getPrimarySite() != target
+            && copy.role() == SiteRole.STANDBY
+            && !hasLostFailback(coordinator.catalog().getState()))) {
       return Optional.empty();
     }
     if (coordinator.sites().apply(target.getOther()).getFailureDuration().toMillis()
@@ -198,6 +213,12 @@ public final class Promotions {
     }
     coordinator.promoteSite(target, record);
     return Optional.of(PrimaryCoordinator.Outcome.PROGRESSED);
+  }
+
+  /** Whether the sites have records, and {@code state} is still that of a first promotion. */
+  private static boolean hasLostFailback(CatalogState state) {
+    return state.controls().primary() != null
+        && state.standby().phase() == StandbyState.Phase.PROMOTED;
   }
 
   private static boolean awaitsClock(

@@ -71,7 +71,9 @@ record StandbyRoutes(
   }
 
   private Promotion promoteTenant(ApiRequest request) throws IOException {
-    TenantId tenant = predecessors.selectTenantToPromote(requireTenant(catalog, request));
+    TenantId tenant =
+        Promotions.selectTenant(
+            catalog, predecessors.selectTenantToPromote(requireTenant(catalog, request)));
     Site target = request.parseParameter("to", Site::parse, Site.REMOTE);
     if (catalog.open(tenant).refreshLog().controls().primary() != null) {
       return promoteSite(tenant, target, request);

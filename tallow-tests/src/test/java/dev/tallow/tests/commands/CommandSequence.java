@@ -289,6 +289,8 @@ public final class CommandSequence {
     // A repository that loses a running activation leaves the choice of the site to the operator.
     if (isPromotedOffline
         || (fault.replacesRepository() && !pendingSites.isEmpty() && staysReadOnly())) {
+      // Servers find the records that the repository lacks within 10 s.
+      target.sleep(fault.replacesRepository() ? Duration.ofSeconds(15) : Duration.ZERO);
       chooseSite();
     }
     Site writable = waitForWritableSite();

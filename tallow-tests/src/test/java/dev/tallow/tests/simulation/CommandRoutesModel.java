@@ -156,7 +156,7 @@ record CommandRoutesModel(CommandSimulation simulation) {
             deadline,
             server -> {
               boolean isPoll = command.isDryRun() || responseCount.get() % POLLS_PER_REQUEST != 0;
-              TenantId tenant = server.findTenant();
+              TenantId tenant = Promotions.selectTenant(server.repository, server.findTenant());
               // The route would wait for the check of the present primary in real time.
               if (!isPoll && server.repository.findControls(tenant).primary() != null) {
                 Controls known = server.promotions.openCatalog(tenant).refresh().controls();
