@@ -33,7 +33,7 @@ class SourceClusterTest {
 
   @Test
   void resetExplainsOnlyTheMissingFilesThatPrecedeIt() throws IOException {
-    createMarker("control/reset/2000.2000");
+    createMarker("control/reset/0000000000000002000.2000");
 
     assertThat(cluster.describeMissingFile("file", 1_000, TABLE).gap().message())
         .endsWith("older copy (detected at 1970-01-01T00:00:02Z)");
