@@ -57,6 +57,7 @@ public record TableGap(String table, long from, long to, String cause) {
     return tableFulls.stream()
         .flatMap(full -> full.findStored().stream())
         .filter(stored -> stored.logFrom() >= time && stored.covers(table))
+        .filter(stored -> !stored.incompleteTables().contains(table))
         .mapToLong(Backup.Stored::cut)
         .findFirst()
         .orElse(Long.MAX_VALUE);

@@ -30,7 +30,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Lets a full pass rows that the source cannot read. An unbroken chain has those rows, and they are
  * copied from it. A tenant without a live chain gets a full with a gap in that table. Otherwise the
- * full waits, because its completion would let the chain that has the rows expire.
+ * full waits, because its completion would let the chain that has the rows expire. A table full
+ * leaves the table's gap open if it can end that of another table, and waits otherwise.
  */
 record UnreadableRows(
     FullContext context,
@@ -56,9 +57,7 @@ record UnreadableRows(
     KeyRange keys = table.findRemainingKeys(range.index()).orElseThrow();
     reportTable(table.getName(), cause);
     Chunk chunk = copyChunk(state, range, keys).orElse(null);
-    if (chunk == null
-        && (context.backup().isTableFull()
-            || Chains.findLiveChain(context.catalog().getState()).isPresent())) {
+    if (chunk == null && !mayLeaveGap(state)) {
       return false;
     }
     // The mark precedes the chunk, so that no manifest presents a substitute as the source's rows.
@@ -70,6 +69,21 @@ record UnreadableRows(
     committer.commitChunks(
         range, ChunkBatch.of(chunk == null ? new Chunk(keys, List.of()) : chunk));
     return true;
+  }
+
+  private boolean mayLeaveGap(FullState state) throws IOException {
+    CatalogState catalog = context.catalog().getState();
+    if (!context.backup().isTableFull()) {
+      return Chains.findLiveChain(catalog).isEmpty();
+    }
+    Set<String> readTables =
+        state.tables().stream()
+            .filter(table -> table.isStored() && !state.substitutes().containsKey(table.getName()))
+            .map(TableProgress::getName)
+            .collect(Collectors.toSet());
+    return !Sets.difference(catalog.conditions().unreadableTables(), readTables)
+        .containsAll(
+            SnapshotWindows.listInvalidTables(context.backup(), catalog, catalog.logEnd()));
   }
 
   /** Copies one chunk only, because the source may be able to read the rows after it. */

@@ -67,10 +67,7 @@ public final class TenantImages {
     }
     TenantHistory history = new TenantHistory(manifest, fullDirectory);
     long time = manifest.logFrom();
-    for (String table : plan.anchor().listIncompleteTables()) {
-      history.apply(
-          Long.MAX_VALUE, new Operation.InvalidateTable(table, TableGap.UNREADABLE_CAUSE));
-    }
+    invalidateIncompleteTables(history, plan.anchor());
     for (Backup tableFull : plan.tableFulls()) {
       Backup.Stored stored = tableFull.findStored().orElseThrow();
       applyOperations(history, plan, time, stored.logFrom());
@@ -80,6 +77,7 @@ public final class TenantImages {
           Objects.requireNonNull(stored.tables()),
           opener.readManifest(directory + "/" + stored.manifest()),
           directory);
+      invalidateIncompleteTables(history, tableFull);
     }
     applyOperations(history, plan, time, plan.cut());
     LogIndex logIndex = new LogIndex(opener, catalog, plan.log(), plan.cut(), executor);
@@ -87,6 +85,13 @@ public final class TenantImages {
     List<TenantImage.TableImage> tables = new ArrayList<>();
     history.getTables().forEach(table -> tables.add(new MergedTableImage(table, inputs)));
     return new Image(history.getSettings(), List.copyOf(tables), inputs.spill());
+  }
+
+  private static void invalidateIncompleteTables(TenantHistory history, Backup full) {
+    for (String table : full.listIncompleteTables()) {
+      history.apply(
+          Long.MAX_VALUE, new Operation.InvalidateTable(table, TableGap.UNREADABLE_CAUSE));
+    }
   }
 
   private static void applyOperations(TenantHistory history, RestorePlan plan, long from, long to) {

@@ -1,6 +1,7 @@
 package dev.tallow.tests.full;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
 import dev.tallow.common.full.Rows;
@@ -22,11 +23,11 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a full holds, and what follows it, if the source cannot read one cell of a table. */
 class SubstitutedRowsTest extends FullSimulationTestBase {
@@ -165,9 +166,6 @@ class SubstitutedRowsTest extends FullSimulationTestBase {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "one table full holds every table with a gap, and waits for the unreadable one",
-      withExceptions = AssertionError.class)
   void gapOfAReadableTableEndsAfterAPartialBaseline() throws Exception {
     damageCell();
     simulation.runDueFull(catalog);
@@ -175,14 +173,44 @@ class SubstitutedRowsTest extends FullSimulationTestBase {
     assertGapOfTheOtherTableEnds();
   }
 
-  private void assertGapOfTheOtherTableEnds() throws Exception {
-    simulation.appendOperation(catalog, new Operation.InvalidateTable(OTHER_TABLE, "restored"));
-    long gapStart = simulation.now;
+  @Test
+  void partialTableFullLeavesTheUnreadableTableToTheNextOne() throws Exception {
+    damageCell();
+    Backup anchor = simulation.runDueFull(catalog);
+    runScheduler();
+
+    assertGapOfTheOtherTableEnds();
+    assertThat(catalog.refresh().listTableFulls(anchor.id()))
+        .extracting(Backup::getReportedState)
+        .containsExactly(Backup.State.PARTIAL);
+    assertThat(listInvalidTables()).containsExactly(TABLE);
+    assertThatThrownBy(() -> readLatestValues(anchor)).hasMessageContaining("could not read");
+
+    simulation.source.unreadableCells.clear();
+    runScheduler();
+    assertThat(listInvalidTables()).isEmpty();
+    assertThat(catalog.refresh().conditions().unreadableTables()).isEmpty();
+    assertThat(readLatestValues(anchor)).isEmpty();
+  }
+
+  private Set<String> listInvalidTables() throws IOException {
+    return Chains.findLiveChain(catalog.refresh())
+        .orElseThrow()
+        .listInvalidTables(catalog.getState().logEnd());
+  }
+
+  private void runScheduler() throws Exception {
     ChainScheduler scheduler = new ChainScheduler(simulation.repository, () -> simulation.settings);
     for (int step = 0; step < 100; step++) {
       scheduler.runOnce(catalog.getTenant());
       simulation.step();
     }
+  }
+
+  private void assertGapOfTheOtherTableEnds() throws Exception {
+    simulation.appendOperation(catalog, new Operation.InvalidateTable(OTHER_TABLE, "restored"));
+    long gapStart = simulation.now;
+    runScheduler();
 
     assertThat(Chains.planLatestTable(catalog.getTenant(), catalog.refresh(), OTHER_TABLE).cut())
         .isGreaterThan(gapStart);
