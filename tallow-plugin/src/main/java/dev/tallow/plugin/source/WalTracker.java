@@ -138,20 +138,28 @@ final class WalTracker implements WALActionsListener {
   }
 
   /**
-   * Records the synced length, so that capture detects a later truncation below it. A failure loses
-   * only that evidence.
+   * Records the synced length, so that capture detects a later truncation below it. Sealing assumes
+   * that a lost tail has no flushed entry, so a length that HDFS refuses joins the backlog.
    */
   synchronized void recordSyncedLength() {
+    WalLinks.Length length;
     try {
-      var length = new WalLinks.Length(WalLinks.LengthKind.SYNCED, getSyncedOffset());
-      WalLinks.Length previous = recordedLength;
-      if (!length.equals(previous)) {
-        boolean sameFile = previous != null && previous.end().file().equals(length.end().file());
-        links.addLength(length, sameFile ? previous : null);
-        recordedLength = length;
-      }
+      length = new WalLinks.Length(WalLinks.LengthKind.SYNCED, getSyncedOffset());
+    } catch (IOException e) {
+      LOG.warn("Tallow cannot read the synced length of {}: {}", wal, e.toString());
+      return;
+    }
+    WalLinks.Length previous = recordedLength;
+    if (length.equals(previous)) {
+      return;
+    }
+    boolean sameFile = previous != null && previous.end().file().equals(length.end().file());
+    try {
+      links.addLength(length, sameFile ? previous : null);
+      recordedLength = length;
     } catch (IOException e) {
       LOG.warn("Tallow cannot record the synced length of {}: {}", wal, e.toString());
+      writer.write(control -> links.addLength(length, null));
     }
   }
 

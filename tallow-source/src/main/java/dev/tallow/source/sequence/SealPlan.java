@@ -47,22 +47,27 @@ record SealPlan(long to, @Nullable Gap gap, boolean dropsNamespace) {
 
   /**
    * Returns the earliest loss after {@code from}, in final times. Lost entries may precede any
-   * epoch that is not sealed yet, so the loss starts no later than those.
+   * epoch that is not sealed yet, so the loss starts no later than those. A lost tail is the
+   * exception: it follows its server's last flush, so no later epoch has inherited its entries.
    */
   static Optional<Slice.LostRange> findLoss(Timeline timeline, long from) {
     Slice earliest = null;
     long firstTime = Long.MAX_VALUE;
+    boolean mayPrecedeEpochs = false;
     for (Slice slice : timeline.listSlices()) {
-      if (slice.lostRange() != null && timeline.getFirstTimeAfter(slice, from) < firstTime) {
+      Slice.LostRange range = slice.lostRange();
+      long time = range == null ? Long.MAX_VALUE : timeline.getFirstTimeAfter(slice, from);
+      mayPrecedeEpochs |= range != null && time < Long.MAX_VALUE && !range.followsEntries();
+      if (time < firstTime) {
         earliest = slice;
-        firstTime = timeline.getFirstTimeAfter(slice, from);
+        firstTime = time;
       }
     }
     if (earliest == null) {
       return Optional.empty();
     }
     for (Slice.Marker marker : timeline.listMarkers()) {
-      if (marker.beginsEpoch() && marker.time() > from) {
+      if (mayPrecedeEpochs && marker.beginsEpoch() && marker.time() > from) {
         firstTime = Math.min(firstTime, marker.time());
       }
     }

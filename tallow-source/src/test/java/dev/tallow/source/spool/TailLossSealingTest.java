@@ -10,7 +10,6 @@ import dev.tallow.source.capture.WalSource;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Captures and seals a WAL whose last entries survived a power loss, and were unread until then.
@@ -56,7 +55,6 @@ class TailLossSealingTest extends ScriptedSealingFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "the gap begins at the opening", withExceptions = AssertionError.class)
   void gapFollowsTheSurvivingWritesAfterAnUnsealedOpening() throws Exception {
     RegionEpoch reopenedEpoch = new RegionEpoch("region", 1, 10, KeyRange.ALL);
     appendEntry(reopenedEpoch, new WalEntry.RegionOpen());
@@ -68,7 +66,6 @@ class TailLossSealingTest extends ScriptedSealingFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "the gap begins at the opening", withExceptions = AssertionError.class)
   void gapFollowsTheSurvivingWritesOfARegionThatWasIdleForHours() throws Exception {
     time += Duration.ofHours(2).toMillis();
     runPasses();
@@ -78,6 +75,18 @@ class TailLossSealingTest extends ScriptedSealingFixture {
     runPasses();
 
     assertThat(findGapStart()).contains(lastWriteTime);
+  }
+
+  @Test
+  void anyOtherLossBeginsBeforeAnUnsealedOpening() throws Exception {
+    RegionEpoch reopenedEpoch = new RegionEpoch("region", 1, 10, KeyRange.ALL);
+    long openingTime = appendEntry(reopenedEpoch, new WalEntry.RegionOpen());
+    appendEntry(reopenedEpoch, CELLS);
+    addLoss(/* followsEntries= */ true);
+    losses.add(new WalSource.Loss("file", Set.of(TENANT), GAP));
+    runPasses();
+
+    assertThat(findGapStart()).get().matches(start -> start < openingTime);
   }
 
   private void addLoss(boolean followsEntries) {
