@@ -87,6 +87,7 @@ public final class Agent {
     Storage storage = plainStorage.withNotifyingLogs(ownership, clock);
     CappedSpool spool = new CappedSpool(storage, file, clock);
     HBaseWalSource walSource = daemon.register(new HBaseWalSource(site, spoolUri));
+    spool.setStandbyCheck(walSource.getSiteRecords()::isStandby);
     AgentContext context = new AgentContext(file, clock, ownership, tasks, site, storage, spool);
 
     CapturePipeline pipeline =

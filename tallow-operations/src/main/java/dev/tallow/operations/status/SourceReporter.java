@@ -117,6 +117,7 @@ public final class SourceReporter implements SiteReader<SourceReport> {
     }
     long from = Math.max(loss.gapFrom(), spool.open(loss.tenant()).getState().sealedTo());
     return from >= loss.gapTo()
+            || (loss.type() == Event.Type.CAPTURE_LOSS && spool.isStandby(loss.tenant()))
         ? Optional.empty()
         : Optional.of(loss.withRange(from, loss.gapTo()));
   }

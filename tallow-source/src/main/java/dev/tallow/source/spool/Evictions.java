@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Builds the changes that turn a tenant's log into a reported gap. */
@@ -183,6 +184,17 @@ public final class Evictions {
                   "the log is kept again, for a new baseline")));
     }
     return changes;
+  }
+
+  /** Removes the events of capture losses, but not their gaps; see {@link Spool#isStandby}. */
+  static List<SpoolChange> omitStandbyLosses(List<SpoolChange> changes, BooleanSupplier isStandby) {
+    Predicate<SpoolChange> isLoss =
+        change ->
+            change instanceof SpoolChange.AddEvent add
+                && add.event().type() == Event.Type.CAPTURE_LOSS;
+    return changes.stream().anyMatch(isLoss) && isStandby.getAsBoolean()
+        ? changes.stream().filter(isLoss.negate()).toList()
+        : changes;
   }
 
   private static void addGapEvent(

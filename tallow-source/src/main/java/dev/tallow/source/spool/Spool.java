@@ -9,4 +9,12 @@ public interface Spool {
   List<String> listTenants() throws IOException;
 
   TenantSpool open(String tenant);
+
+  /**
+   * Whether this site is known to be the standby of {@code tenant}. A loss of its capture is then
+   * no loss of the tenant, and the remote site reports any that becomes a gap.
+   */
+  default boolean isStandby(String tenant) {
+    return false;
+  }
 }

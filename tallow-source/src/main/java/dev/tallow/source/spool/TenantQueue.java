@@ -22,6 +22,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -37,6 +38,7 @@ public final class TenantQueue implements TenantSpool {
   private final PartFiles files;
   private final CapEnforcer cap;
   private final InstantSource clock;
+  private final BooleanSupplier isStandby;
   private volatile boolean measured;
   private volatile @Nullable Segment idleRange;
   private volatile long shippingTo;
@@ -46,7 +48,8 @@ public final class TenantQueue implements TenantSpool {
       Storage storage,
       FactStore<String, Watermark> watermarks,
       CapEnforcer cap,
-      InstantSource clock) {
+      InstantSource clock,
+      BooleanSupplier isStandby) {
     String directory = CappedSpool.TENANTS + "/" + name;
     this.name = name;
     this.watermarks = watermarks;
@@ -59,6 +62,7 @@ public final class TenantQueue implements TenantSpool {
     this.files = new PartFiles(storage.objects(), directory + "/parts");
     this.cap = cap;
     this.clock = clock;
+    this.isStandby = isStandby;
   }
 
   @Override
@@ -91,7 +95,8 @@ public final class TenantQueue implements TenantSpool {
 
   SpoolState commit(Function<SpoolState, List<SpoolChange>> decision) throws IOException {
     watermarks.refresh();
-    return log.commit(decision).state();
+    return log.commit(state -> Evictions.omitStandbyLosses(decision.apply(state), isStandby))
+        .state();
   }
 
   @Override
