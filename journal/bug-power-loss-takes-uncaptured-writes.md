@@ -20,5 +20,5 @@ With `hbase.wal.hsync`, a gap would be a needless re-baseline. A table or a muta
 
 - **Cost:** Before each WAL split, about ten NameNode calls and one call to each DataNode, in parallel; up to 2 s if none that has kept running answers. With `hbase.wal.hsync`, one record for each server and overriding tenant.
 - **Needless gaps:** A kill of a RegionServer and of all DataNodes of its WAL loses nothing, but looks the same from HDFS. So does a table with `FSYNC_WAL` on a server without `hbase.wal.hsync`.
-- **Not covered:** If something else recovers the lease before the plugin sees the file, the pipeline is unknown, and any DataNode with a copy counts.
+- **Later changes:** [a lease that another process recovers first](bug-early-lease-recovery-hides-power-loss.md), [the start of the gap](bug-power-loss-gap-begins-at-opening.md), and [why a crash looks the same](bug-crash-looks-like-power-loss.md).
 - **Tests:** `PowerLossIT`, `TailLossTest` and `TailLossSealingTest`.

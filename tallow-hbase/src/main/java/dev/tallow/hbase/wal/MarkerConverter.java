@@ -6,7 +6,10 @@ import dev.tallow.plugin.source.PurgeMarker;
 import dev.tallow.plugin.source.StoreMarker;
 import dev.tallow.source.capture.RegionEpoch;
 import dev.tallow.source.capture.WalEntry;
+import java.util.ArrayList;
 import java.util.List;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.BulkLoadDescriptor;
+import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.StoreDescriptor;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WALKey;
 
@@ -23,6 +26,17 @@ final class MarkerConverter {
             purge.maxSequenceId(),
             new Operation.RetainedTombstones(purge.retainedSequenceId(), purge.retainedTimestamp()),
             purge.uncoveredAgeMillis()));
+  }
+
+  static BulkLoadReference convertBulkLoad(WALKey key, BulkLoadDescriptor descriptor) {
+    List<String> files = new ArrayList<>();
+    for (StoreDescriptor store : descriptor.getStoresList()) {
+      for (String name : store.getStoreFileList()) {
+        files.add(store.getFamilyName().toStringUtf8() + "/" + name);
+      }
+    }
+    String region = Bytes.toString(key.getEncodedRegionName());
+    return new BulkLoadReference(key.getTableName(), region, key.getSequenceId(), files);
   }
 
   static WalEntry.Payload convertStore(WALKey key, RegionEpoch epoch, StoreMarker store) {

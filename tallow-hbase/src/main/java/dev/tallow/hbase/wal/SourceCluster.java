@@ -32,6 +32,9 @@ record SourceCluster(
     WalDirectories wals,
     BulkLoadFiles loads) {
 
+  /** Covers the end of a roll, and a spool whose NameNode has another clock. */
+  private static final long CAPTURE_START_MARGIN_MILLIS = 30_000;
+
   static SourceCluster open(Configuration configuration, URI spool) throws IOException {
     return new SourceCluster(
         configuration,
@@ -93,6 +96,51 @@ record SourceCluster(
         loss.tenants().isEmpty() ? listTenantsOn(loss.server()) : loss.tenants(),
         new Gap(loss.isInclusion() ? Gap.Cause.OPERATOR : Gap.Cause.CAPTURE_LOSS, loss.message()),
         loss.findTable().orElse(null));
+  }
+
+  /** Whether capture began after {@code time}. A spool that was reset since then proves nothing. */
+  private boolean precedesCapture(long time) throws IOException {
+    return time < control.findAttachTime().orElse(0)
+        && SpoolContinuity.findResetSince(control, flags, time).isEmpty();
+  }
+
+  /**
+   * Whether the closed {@code file} got its last entry before capture began, so no cut needs it.
+   */
+  boolean endsBeforeCapture(WalFileName file, WalChain chain) throws IOException {
+    if (!precedesCapture(file.number())) {
+      return false;
+    }
+    Optional<WalFileName> successor = chain.findNextFile(file);
+    long endTime =
+        successor.isEmpty()
+            ? wals.getLastWriteBound(file)
+            : flags.getWalLinks(file.server()).findLinkTime(successor.get()).orElse(Long.MAX_VALUE);
+    return endTime < control.findAttachTime().orElse(0) - CAPTURE_START_MARGIN_MILLIS;
+  }
+
+  /**
+   * Whether the WAL cleaner released {@code file} before capture began, so that no cut needs it.
+   * Only then does the cleaner delete a hold marker, and it keeps the link of a stream's first
+   * file.
+   */
+  boolean wasReleasedBeforeCapture(WalFileName file) throws IOException {
+    return precedesCapture(file.number())
+        && flags.getWalLinks(file.server()).listLinks().contains(new WalLinks.Link(file, null))
+        && !control.getServer(file.server()).listWalFiles().contains(file)
+        && control.findLoss(file.toString()).isEmpty()
+        && control.getServer(file.server()).isCovered()
+        && SpoolContinuity.isIntact(control, flags, file.server());
+  }
+
+  /**
+   * Whether the plugin did not hold a bulk-loaded file, as for an excluded namespace or before
+   * capture began. Its absence then says nothing about later entries.
+   */
+  boolean isUnheldLoadedFile(String fileName, long loadTime) throws IOException {
+    return control.findLoadedFileTenant(fileName).isEmpty()
+        && control.findLoss(fileName).isEmpty()
+        && SpoolContinuity.findResetSince(control, flags, loadTime).isEmpty();
   }
 
   /** {@code holdTime} is when the plugin began to hold the file. */

@@ -33,11 +33,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Function;
 import org.apache.hadoop.fs.Path;
-import org.apache.hadoop.hbase.TableName;
 import org.apache.hadoop.hbase.regionserver.StoreFileInfo;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.BulkLoadDescriptor;
 import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.RegionEventDescriptor;
-import org.apache.hadoop.hbase.shaded.protobuf.generated.WALProtos.StoreDescriptor;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.wal.WAL;
 import org.apache.hadoop.hbase.wal.WALEdit;
@@ -53,6 +51,7 @@ final class StreamReader implements Closeable {
   private final RegionEpochs epochs;
   private @Nullable WalFileReader reader;
   private final IncompleteEntryTimer incompleteEntry;
+  private final TailLosses tailLosses = new TailLosses();
   private long nextLeaseRecoveryNanos = System.nanoTime();
 
   /** The newest sampled end in an open file. If the server dies, no link has that file's length. */
@@ -202,14 +201,18 @@ final class StreamReader implements Closeable {
       if (open) {
         return readOpenFile(batch, end.offset());
       }
-      if (!readRolledFile(batch, end)) {
+      boolean isSkipped =
+          batch.position.offset() == 0 && cluster.endsBeforeCapture(file, getChain(batch, end));
+      if (!isSkipped && !readRolledFile(batch, end)) {
         return false;
       }
     } catch (FileNotFoundException e) {
-      Loss loss =
-          cluster.describeMissingFile(
-              file.toString(), file.number(), cluster.listTenantsOn(server));
-      batch.addLoss(new Loss(formatLossId(file, end, open), loss.tenants(), loss.gap()));
+      if (open || batch.position.offset() > 0 || !cluster.wasReleasedBeforeCapture(file)) {
+        Loss loss =
+            cluster.describeMissingFile(
+                file.toString(), file.number(), cluster.listTenantsOn(server));
+        batch.addLoss(new Loss(formatLossId(file, end, open), loss.tenants(), loss.gap()));
+      }
     } catch (WalFileReader.DamagedWalException e) {
       String message = WalFileName.describeFile(file.toString()) + " cannot be read: ";
       batch.addLoss(
@@ -274,7 +277,7 @@ final class StreamReader implements Closeable {
     current.requireLength(length, recoveredLength, "recovered by HBase");
     // The link of a later file has the synced length of every other one.
     if (file.equals(end.file()) && !current.hasTrailer(length)) {
-      TailLosses.findLoss(cluster, file).ifPresent(batch::addLoss);
+      tailLosses.findLoss(cluster, file).ifPresent(batch::addLoss);
     }
     return true;
   }
@@ -434,29 +437,30 @@ final class StreamReader implements Closeable {
 
   private void convertBulkLoad(Batch batch, WALKey key, BulkLoadDescriptor descriptor)
       throws IOException {
-    TableName table = key.getTableName();
-    List<String> files = new ArrayList<>();
-    for (StoreDescriptor store : descriptor.getStoresList()) {
-      for (String name : store.getStoreFileList()) {
-        files.add(store.getFamilyName().toStringUtf8() + "/" + name);
-      }
-    }
-    BulkLoadReference load =
-        new BulkLoadReference(
-            table, Bytes.toString(key.getEncodedRegionName()), key.getSequenceId(), files);
+    BulkLoadReference load = MarkerConverter.convertBulkLoad(key, descriptor);
     Optional<String> missing = cluster.loads().findMissingFile(load);
     if (missing.isPresent()) {
-      batch.addLoss(cluster.describeMissingFile(missing.get(), key.getWriteTime(), table));
+      Loss loss = cluster.describeMissingFile(missing.get(), key.getWriteTime(), load.table());
+      if (cluster.isUnheldLoadedFile(missing.get(), key.getWriteTime())) {
+        // A loss would last until this pass, which can be long after the load.
+        addInvalidation(batch, key, loss.gap().message());
+      } else {
+        batch.addLoss(loss);
+      }
     } else if (!load.listFileNames().stream()
         .allMatch(name -> StoreFileInfo.hasBulkloadSeqId(new Path(name)))) {
-      String cause = "a bulk load has no sequence id, so its order among writes is unknown";
-      Operation operation = new Operation.InvalidateTable(table.getQualifierAsString(), cause);
-      addEntry(batch, key, epoch -> new WalEntry.Change(operation));
+      addInvalidation(
+          batch, key, "a bulk load has no sequence id, so its order among writes is unknown");
     } else {
       addEntry(batch, key, epoch -> new WalEntry.BulkLoad(load.format()));
       return;
     }
     cluster.releaseBulkLoad(load);
+  }
+
+  private void addInvalidation(Batch batch, WALKey key, String cause) {
+    var operation = new Operation.InvalidateTable(key.getTableName().getQualifierAsString(), cause);
+    addEntry(batch, key, epoch -> new WalEntry.Change(operation));
   }
 
   private boolean isStandbyEntry(Batch batch, WALKey key) {

@@ -1,29 +1,28 @@
 package dev.tallow.hbase.wal;
 
+import com.google.common.base.Stopwatch;
 import dev.tallow.common.model.Gap;
 import dev.tallow.plugin.source.WalFileName;
 import dev.tallow.plugin.source.WalTailVerifier;
 import dev.tallow.source.capture.WalSource.Loss;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.jspecify.annotations.Nullable;
 
 /** Reports the acknowledged entries that a power loss may have taken from a dead server's WAL. */
 final class TailLosses {
-  private TailLosses() {}
+  /** How long a DataNode that may have kept running can be silent, if the others have restarted. */
+  private static final Duration SILENT_DATA_NODE_TIMEOUT = Duration.ofSeconds(30);
+
+  private @Nullable Stopwatch silenceTimer;
 
   /** {@code file} is the last of its stream, is closed, and has no trailer. */
-  static Optional<Loss> findLoss(SourceCluster cluster, WalFileName file) throws IOException {
-    WalTailVerifier verifier = new WalTailVerifier(cluster.configuration(), cluster.flags());
-    if (cluster
-        .wals()
-        .applyToFile(
-            file,
-            (system, path) ->
-                !(system instanceof DistributedFileSystem hdfs)
-                    || verifier.verifyTail(hdfs, path, file))) {
+  Optional<Loss> findLoss(SourceCluster cluster, WalFileName file) throws IOException {
+    if (verifyTail(cluster, file)) {
       return Optional.empty();
     }
     Set<String> tenants = new TreeSet<>(cluster.listTenantsOn(file.server()));
@@ -41,5 +40,26 @@ final class TailLosses {
     return tenants.isEmpty()
         ? Optional.empty()
         : Optional.of(new Loss(file + "/tail", tenants, gap, null, /* followsEntries= */ true));
+  }
+
+  private boolean verifyTail(SourceCluster cluster, WalFileName file) throws IOException {
+    WalTailVerifier verifier = new WalTailVerifier(cluster.configuration(), cluster.flags());
+    try {
+      return cluster
+          .wals()
+          .applyToFile(
+              file,
+              (system, path) ->
+                  !(system instanceof DistributedFileSystem hdfs)
+                      || verifier.verifyTail(hdfs, path, file));
+    } catch (WalTailVerifier.SilentDataNodeException e) {
+      if (silenceTimer == null) {
+        silenceTimer = Stopwatch.createStarted();
+      }
+      if (silenceTimer.elapsed().compareTo(SILENT_DATA_NODE_TIMEOUT) < 0) {
+        throw e;
+      }
+      return false;
+    }
   }
 }

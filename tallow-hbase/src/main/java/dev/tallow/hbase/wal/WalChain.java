@@ -8,7 +8,6 @@ import dev.tallow.plugin.source.WalOffset;
 import java.io.IOException;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeSet;
@@ -59,7 +58,11 @@ final class WalChain {
 
   /** {@code file} must precede the sampled one. */
   WalFileName getNextFile(WalFileName file) {
-    return Objects.requireNonNull(files.higher(file));
+    return findNextFile(file).orElseThrow();
+  }
+
+  Optional<WalFileName> findNextFile(WalFileName file) {
+    return Optional.ofNullable(files.higher(file));
   }
 
   /** Whether no file that capture needs lies between {@code file} and {@link #getNextFile}. */

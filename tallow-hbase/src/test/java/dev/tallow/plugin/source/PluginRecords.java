@@ -52,6 +52,10 @@ public final class PluginRecords {
     control.getServer(file.server()).addPresence(tenant + ".1", presence);
   }
 
+  public static void recordReset(ControlDirectory control) throws IOException {
+    control.recordReset();
+  }
+
   /** Stores the first site record of {@code namespace}. */
   public static void storeRole(Configuration configuration, String namespace, String recordText)
       throws IOException {

@@ -37,6 +37,15 @@ public final class WalTailVerifier {
   private final Configuration configuration;
   private final ClusterFlags flags;
 
+  /** Some DataNodes of a block have restarted, and the others did not answer. */
+  public static final class SilentDataNodeException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    SilentDataNodeException(LocatedBlock block, Exception cause) {
+      super("only restarted DataNodes of block " + block.getBlock() + " report an uptime", cause);
+    }
+  }
+
   public WalTailVerifier(Configuration configuration, ClusterFlags flags) {
     this.flags = flags;
     this.configuration = configuration;
@@ -46,7 +55,7 @@ public final class WalTailVerifier {
    * Returns whether a DataNode that never restarted has the end of {@code file}, and records a
    * positive result, so that later restarts do not change it. The writer must be fenced.
    *
-   * @throws IOException if no DataNode answers
+   * @throws IOException if a DataNode does not answer, and no other one has kept running
    */
   public boolean verifyTail(DistributedFileSystem hdfs, Path path, WalFileName file)
       throws IOException {
@@ -66,8 +75,12 @@ public final class WalTailVerifier {
     List<DatanodeInfo> nodes = new ArrayList<>(List.of(block.getLocations()));
     // After its recovery, the NameNode copies a block to DataNodes that were not in its pipeline.
     Set<String> pipeline = tails.listPipelineNodes(file);
-    if (!pipeline.isEmpty()) {
-      nodes.removeIf(node -> !pipeline.contains(node.getDatanodeUuid()));
+    Set<String> originalNodes =
+        pipeline.isEmpty() && !blocks.isUnderConstruction()
+            ? tails.listWriterPipelineNodes(file, block)
+            : pipeline;
+    if (!originalNodes.isEmpty()) {
+      nodes.removeIf(node -> !originalNodes.contains(node.getDatanodeUuid()));
     }
     long ageMillis = new NameNodeClock(configuration).readTime() - linkTime.getAsLong();
     try {
@@ -103,8 +116,11 @@ public final class WalTailVerifier {
     try {
       return EXECUTOR.invokeAny(calls, DataNodeClient.TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
     } catch (ExecutionException | TimeoutException e) {
-      if (restartedCount.get() > 0) {
+      if (restartedCount.get() == nodes.size()) {
         return false;
+      }
+      if (restartedCount.get() > 0) {
+        throw new SilentDataNodeException(block, e);
       }
       throw new IOException("no DataNode of block " + block.getBlock() + " reports its uptime", e);
     } catch (InterruptedException e) {

@@ -1,6 +1,7 @@
 package dev.tallow.tests.plugin;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Iterables;
@@ -9,6 +10,7 @@ import dev.tallow.devcluster.DevCluster;
 import dev.tallow.devcluster.Role;
 import dev.tallow.devcluster.Site;
 import dev.tallow.plugin.source.ClusterFlags;
+import dev.tallow.plugin.source.WalTailVerifier;
 import dev.tallow.plugin.source.WalTails;
 import dev.tallow.source.capture.WalPosition;
 import dev.tallow.source.capture.WalSource;
@@ -20,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -31,6 +34,7 @@ import org.apache.hadoop.hbase.client.Table;
 import org.apache.hadoop.hbase.util.Bytes;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hdfs.DistributedFileSystem;
+import org.apache.hadoop.hdfs.protocol.LocatedBlock;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -76,8 +80,40 @@ class PowerLossIT {
     assertThat(rig.listValues("crashed")).containsExactly("value");
   }
 
+  /** The agent decides alone, as if the plugin's call to the DataNodes had timed out. */
   @Test
   @Order(2)
+  void pauseOfTheOnlyDataNodeThatKeptRunningLeavesNoGap() throws Exception {
+    DevCluster cluster = FIXTURE.getCluster();
+    rig.admin.rollWALWriter(Iterables.getOnlyElement(rig.admin.getRegionServers()));
+    TableName table = rig.createTenant("paused", 1);
+    rig.putValue(table, "value");
+    rig.probe.catchUp();
+    String server = rig.findServer(table).getServerName();
+
+    cluster.killNode(REGION_SERVER);
+    cluster.startNode(REGION_SERVER);
+    assertThat(readValue(table)).isEqualTo("value");
+    deleteIntactMarkers(server);
+    restartDataNode(DATA_NODES.get(0));
+    cluster.pauseNode(DATA_NODES.get(1));
+    try {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .untilAsserted(
+              () ->
+                  assertThatThrownBy(() -> readStreams(server))
+                      .isInstanceOf(WalTailVerifier.SilentDataNodeException.class));
+    } finally {
+      cluster.resumeNode(DATA_NODES.get(1));
+    }
+    rig.probe.catchUp();
+
+    assertThat(rig.probe.listLosses("paused")).isEmpty();
+  }
+
+  @Test
+  @Order(3)
   void acknowledgedWriteThatAPowerLossTakesIsALoss() throws Exception {
     TableName table = rig.createTenant("lost", 1);
     rig.putValue(table, "kept");
@@ -100,15 +136,9 @@ class PowerLossIT {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void withHsyncOnlyATenantThatOverridesItHasALoss() throws Exception {
-    DevCluster cluster = FIXTURE.getCluster();
-    Path file = cluster.getDirectory().resolve("conf/source/hbase-site.xml");
-    String property = "<property><name>hbase.wal.hsync</name><value>true</value></property>";
-    Files.writeString(
-        file, Files.readString(file).replace("</configuration>", property + "</configuration>"));
-    cluster.killNode(REGION_SERVER);
-    cluster.startNode(REGION_SERVER);
+    restartWithProperties(Map.of("hbase.wal.hsync", "true"));
     rig.putValue(rig.createTenant("synced", 1), "value");
     TableName unsynced = rig.createTenant("unsynced", 1);
     try (Table client = rig.openTable(unsynced)) {
@@ -132,6 +162,78 @@ class PowerLossIT {
     assertThat(rig.probe.listLosses("unsynced")).hasSize(1);
   }
 
+  /** The WAL has one DataNode, and the other one gets its copy only after the power loss. */
+  @Test
+  @Order(5)
+  void powerLossIsALossAlthoughAnotherProcessRecoversTheLeaseFirst() throws Exception {
+    DevCluster cluster = FIXTURE.getCluster();
+    restartWithProperties(
+        Map.of("hbase.wal.hsync", "false", "hbase.regionserver.hlog.replication", "1"));
+    TableName table = rig.createTenant("recovered", 1);
+    rig.putValue(table, "value");
+    rig.probe.catchUp();
+    String server = rig.findServer(table).getServerName();
+    String file = Iterables.getOnlyElement(rig.source.sample(server).ends().values()).file();
+    var root = CommonFSUtils.getWALRootDir(rig.site.getConfiguration());
+    var hdfs = (DistributedFileSystem) root.getFileSystem(rig.site.getConfiguration());
+    var wal = root.suffix("/WALs/" + server + "/" + file);
+    int port = locateLastBlock(hdfs, wal).getLocations()[0].getXferPort();
+
+    cluster.killNode(MASTER);
+    cluster.killNode(REGION_SERVER);
+    restartDataNode(Iterables.find(DATA_NODES, name -> cluster.getNode(name).port() == port));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .pollInterval(Duration.ofSeconds(4))
+        .until(() -> hdfs.isFileClosed(wal) || hdfs.recoverLease(wal));
+    hdfs.setReplication(wal, (short) 2);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> locateLastBlock(hdfs, wal).getLocations().length == 2);
+    startHBase();
+
+    assertThat(readValue(table)).isEqualTo("value");
+    rig.probe.catchUp();
+    assertThat(rig.probe.listLosses("recovered"))
+        .singleElement()
+        .matches(WalSource.Loss::followsEntries);
+  }
+
+  private static void restartWithProperties(Map<String, String> properties) throws Exception {
+    DevCluster cluster = FIXTURE.getCluster();
+    Path file = cluster.getDirectory().resolve("conf/source/hbase-site.xml");
+    StringBuilder property = new StringBuilder();
+    properties.forEach(
+        (name, value) ->
+            property.append(
+                "<property><name>%s</name><value>%s</value></property>".formatted(name, value)));
+    Files.writeString(
+        file, Files.readString(file).replace("</configuration>", property + "</configuration>"));
+    cluster.killNode(REGION_SERVER);
+    cluster.startNode(REGION_SERVER);
+  }
+
+  private static LocatedBlock locateLastBlock(
+      DistributedFileSystem hdfs, org.apache.hadoop.fs.Path file) throws IOException {
+    return hdfs.getClient().getLocatedBlocks(file.toUri().getPath(), 0).getLastLocatedBlock();
+  }
+
+  private static void deleteIntactMarkers(String server) throws IOException {
+    var root = CommonFSUtils.getRootDir(rig.site.getConfiguration());
+    var fileSystem = root.getFileSystem(rig.site.getConfiguration());
+    var markers = fileSystem.globStatus(root.suffix("/.tallow/tails/" + server + "/*=intact"));
+    for (var marker : markers) {
+      fileSystem.delete(marker.getPath(), true);
+    }
+  }
+
+  private static void readStreams(String server) throws IOException {
+    for (var end : rig.source.sample(server).ends().entrySet()) {
+      WalPosition start = new WalPosition(end.getValue().file(), 0);
+      rig.source.read(server, end.getKey(), start, end.getValue(), Long.MAX_VALUE);
+    }
+  }
+
   private static void restartDataNode(String name) throws Exception {
     FIXTURE.getCluster().killNode(name);
     FIXTURE.getCluster().startNode(name);
@@ -147,6 +249,10 @@ class PowerLossIT {
     for (String node : DATA_NODES) {
       FIXTURE.getCluster().startNode(node);
     }
+    startHBase();
+  }
+
+  private static void startHBase() throws Exception {
     FIXTURE.waitUntilMasterSessionExpires(Site.SOURCE);
     FIXTURE.getCluster().startNode(MASTER);
     FIXTURE.getCluster().startNode(REGION_SERVER);
@@ -155,11 +261,7 @@ class PowerLossIT {
   private static String findBlockName(String walName) throws IOException {
     var root = CommonFSUtils.getWALRootDir(rig.site.getConfiguration());
     var hdfs = (DistributedFileSystem) root.getFileSystem(rig.site.getConfiguration());
-    return hdfs.getClient()
-        .getLocatedBlocks(root.toUri().getPath() + "/" + walName, 0)
-        .getLastLocatedBlock()
-        .getBlock()
-        .getBlockName();
+    return locateLastBlock(hdfs, root.suffix("/" + walName)).getBlock().getBlockName();
   }
 
   /** Discards the bytes that the DataNodes' hosts had not written to disk. */
