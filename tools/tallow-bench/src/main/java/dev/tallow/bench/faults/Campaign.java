@@ -36,7 +36,7 @@ final class Campaign {
     this.options = options;
     capBytes = rig.cluster().getCapBytes();
     random = new SplittableRandom(options.seed);
-    events = new EventAudit(log);
+    events = new EventAudit(log, rig.processes().getPipelines());
     statuses = new StatusAudit(rig.cli(), log, rig.clockUncertainty());
     copies = new CopyAudit(rig, events, random.split());
     roles = new RoleFaults(rig, options.getKinds());
@@ -104,6 +104,12 @@ final class Campaign {
                 "the source retains " + retainedBytes + " bytes; log.cap is " + capBytes);
           }
         });
+    for (Site site : Site.values()) {
+      loops.start(
+          site + " WAL pipelines",
+          Duration.ofSeconds(1),
+          () -> rig.processes().getPipelines().samplePipelines(rig.cluster(), site));
+    }
     for (int index = 0; index < RESTORE_THREAD_COUNT; index++) {
       loops.start("restores " + index, Duration.ofMillis(200), copies::runNextCheck);
     }

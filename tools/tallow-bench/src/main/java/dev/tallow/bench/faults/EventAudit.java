@@ -35,6 +35,7 @@ final class EventAudit {
           "standby_data_loss");
 
   private final CampaignLog log;
+  private final WalPipelines pipelines;
   private final Map<String, Reported> events = new ConcurrentHashMap<>();
 
   /** One event. Without a range, {@code gapFrom} is 0 and {@code gapTo} is its time. */
@@ -48,8 +49,9 @@ final class EventAudit {
     }
   }
 
-  EventAudit(CampaignLog log) {
+  EventAudit(CampaignLog log, WalPipelines pipelines) {
     this.log = log;
+    this.pipelines = pipelines;
   }
 
   void pollEvents(TallowCli cli) throws IOException, InterruptedException {
@@ -81,7 +83,10 @@ final class EventAudit {
     if (events.put(key, event) == null) {
       log.increment("events, " + event.type());
       log.print("event " + event);
-      if (event.isLoss() && log.listFaults().stream().noneMatch(fault -> justifies(fault, event))) {
+      if (pipelines.justifies(event)) {
+        log.increment("gaps after the end of all DataNodes of a WAL");
+      } else if (event.isLoss()
+          && log.listFaults().stream().noneMatch(fault -> justifies(fault, event))) {
         log.addFinding("no injected fault justifies " + event);
       }
     }

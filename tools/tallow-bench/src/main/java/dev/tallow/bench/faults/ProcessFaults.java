@@ -27,11 +27,22 @@ final class ProcessFaults {
 
   private final DevCluster cluster;
   private final CampaignLog log;
+  private final WalPipelines pipelines;
   private final Set<String> lockedNodes = ConcurrentHashMap.newKeySet();
 
   ProcessFaults(DevCluster cluster, CampaignLog log) {
     this.cluster = cluster;
     this.log = log;
+    this.pipelines = new WalPipelines(cluster.getSpec().listNodes());
+  }
+
+  WalPipelines getPipelines() {
+    return pipelines;
+  }
+
+  private void killNode(String name) throws IOException, InterruptedException {
+    cluster.killNode(name);
+    pipelines.recordTermination(name, System.currentTimeMillis());
   }
 
   /** Injects one fault into a random one of {@code nodes}, and heals it. */
@@ -58,7 +69,7 @@ final class ProcessFaults {
         if (kind == FaultKind.RESTART) {
           terminate(name, process);
         }
-        cluster.killNode(name);
+        killNode(name);
         loops.sleep(kind == FaultKind.RESTART ? 0 : holdMillis);
         cluster.startNode(name);
       }
@@ -88,7 +99,7 @@ final class ProcessFaults {
       loops.sleep(HOST_LOSS_MILLIS);
     } finally {
       for (String name : names) {
-        cluster.killNode(name);
+        killNode(name);
       }
       try {
         for (String name : names) {
@@ -117,7 +128,7 @@ final class ProcessFaults {
       while (!lockedNodes.add(node.getName())) {
         Thread.sleep(100);
       }
-      cluster.killNode(node.getName());
+      killNode(node.getName());
     }
     try {
       action.run();

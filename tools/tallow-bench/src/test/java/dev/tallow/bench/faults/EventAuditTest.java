@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 class EventAuditTest {
   private final CampaignLog log = new CampaignLog();
-  private final EventAudit audit = new EventAudit(log);
+  private final EventAudit audit = new EventAudit(log, new WalPipelines(List.of()));
 
   private void addLoss(String type, String tenant, long from, long to) {
     audit.addEvent(new EventAudit.Reported(to, type, tenant, from, to, "message"));
