@@ -35,3 +35,15 @@ Of the first 2,000 seeds of the simulation, 1376 and 1523 still fail: the reposi
 - After a rollback that loses a promotion whose old primary was not fenced yet, the recovery may choose either site. The other keeps its data.
 - The loss of a promotion whose bound the operator never saw.
 - For 20 s after a full repository has space, no restore is checked.
+
+## On release 0.5.0 (86d1aa0c)
+
+Two runs on real processes, of five rounds in all, found three bugs that testers had reported.
+
+| check | bug |
+| --- | --- |
+| `DryRunAgrees` | [A switchover's dry run misses obstacles](bug-switchover-dry-run-misses-obstacles.md) |
+| `CommandEndsByTimeout` | [A failback ignores its timeout](bug-failback-timeout-ignored-by-switchover.md) |
+| `BoundStays` | [A repeated promotion erases its bound](bug-repeated-promote-erases-loss-bound.md) |
+
+The first run's output showed the last two, but no check failed. So the margin of a timeout was reduced and `BoundStays` added, and a run with another seed found both. None of the bugs that lose writes appeared: they need a command within a phase that lasts about a second for so small a tenant.
