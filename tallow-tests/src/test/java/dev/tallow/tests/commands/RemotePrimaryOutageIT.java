@@ -54,6 +54,9 @@ class RemotePrimaryOutageIT {
 
       sequence.checkRecovery(CommandFault.LINK_DOWN);
       runCommand(sequence, Kind.FAILBACK, Site.SOURCE);
+      // A restore to the source reads its HDFS through the link.
+      FIXTURE.runJson(
+          "restore", tenant, "--latest", "--site", "source", "--to-namespace", tenant + "_copy");
     }
   }
 

@@ -1,9 +1,13 @@
 package dev.tallow.devcluster;
 
+import com.google.common.io.Closeables;
+import com.google.common.net.InetAddresses;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketAddress;
+import java.nio.channels.SocketChannel;
 import java.util.Map;
 import org.apache.hadoop.conf.Configuration;
 import org.apache.hadoop.fs.CommonConfigurationKeysPublic;
@@ -16,6 +20,7 @@ import org.apache.hadoop.hbase.security.User;
 import org.apache.hadoop.net.StandardSocketFactory;
 import org.apache.hbase.thirdparty.com.google.protobuf.BlockingRpcChannel;
 import org.apache.hbase.thirdparty.com.google.protobuf.RpcChannel;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Routes the servers' connections to the source's ZooKeeper, HBase and HDFS through the {@link
@@ -68,13 +73,54 @@ public final class SourceRoute {
   public static final class ProxiedSocketFactory extends StandardSocketFactory {
     @Override
     public Socket createSocket() {
-      return new Socket() {
-        @Override
-        public void connect(SocketAddress address, int timeout) throws IOException {
-          super.connect(
+      return new ProxiedSocket();
+    }
+  }
+
+  /**
+   * HDFS reads blocks only through a channel. Hadoop would connect that itself, so this socket has
+   * none until it is connected.
+   */
+  private static final class ProxiedSocket extends Socket {
+    private volatile @Nullable SocketChannel channel;
+
+    @Override
+    public void connect(SocketAddress address, int timeout) throws IOException {
+      SocketChannel opened = SocketChannel.open();
+      channel = opened;
+      opened.socket().setTcpNoDelay(true);
+      opened
+          .socket()
+          .connect(
               new InetSocketAddress(PROXY_HOST, ((InetSocketAddress) address).getPort()), timeout);
-        }
-      };
+    }
+
+    @Override
+    public @Nullable SocketChannel getChannel() {
+      return channel;
+    }
+
+    @Override
+    public InetAddress getInetAddress() {
+      return InetAddresses.forString(PROXY_HOST);
+    }
+
+    @Override
+    public @Nullable SocketAddress getRemoteSocketAddress() {
+      SocketChannel opened = channel;
+      return opened == null ? null : opened.socket().getRemoteSocketAddress();
+    }
+
+    @Override
+    public @Nullable SocketAddress getLocalSocketAddress() {
+      SocketChannel opened = channel;
+      return opened == null ? null : opened.socket().getLocalSocketAddress();
+    }
+
+    @Override
+    public synchronized void close() throws IOException {
+      super.close();
+      Closeables.close(channel, /* swallowIOException= */ false);
     }
   }
 }
