@@ -194,6 +194,7 @@ the [manual](../README.md#documentation) describes the present.
 
 ## Tests
 
+- [Random operator commands](random-commands.md)
 - [NameNode HA in the dev cluster](dev-cluster-namenode-ha.md)
 - [The fault campaign](faults-campaign.md)
 - [Fuzzing the parsers](faults-fuzzing.md)
@@ -243,6 +244,9 @@ the [manual](../README.md#documentation) describes the present.
 - [Test of the copy, the history, the export and stored bytes, from the manual](audit-operator-features.md)
 - [Tests before release 0.5.0](audit-release-0.5.0.md)
 - [Audit of release 0.5.0](audit-release.md)
+- [The upgrade from 0.5.0, and the loss of the source with the repository](audit-upgrade-and-runbook.md)
+- [Tests of the changes to speed, and of the large standby's violations](audit-remote-faults-and-shards.md)
+- [Verdicts on the defects of 0.5.0](verdicts-0.5.0.md)
 - [Review of the checks that changed for release 0.5.0](review-checks-release.md)
 - [Rare failures of the simulation with replaced stores](simulation-store-swap-checks.md)
 - [Review of the checks that changed with format 6](review-checks-format-6.md)

@@ -1,18 +1,17 @@
 # Bugs
 
-Each file has the finder, the symptom, the cause, and the fix with its cost and test. The open ones are the [known issues](../README.md#known-issues).
+Each file has the finder, the symptom, the cause, and the fix with its cost and test. The open ones are the [known issues](../README.md#known-issues). [Verdicts](verdicts-0.5.0.md) has the state of every defect that was known in release 0.5.0.
 
 ## Open
 
-- [A power loss's gap begins at a region's opening, before the writes that survived](bug-power-loss-gap-begins-at-an-opening.md)
-- [An unreadable table keeps the gaps of its tenant's other tables open](bug-unreadable-table-blocks-table-fulls.md)
-- [A cloned or restored MOB table loses its values (open)](bug-cloned-mob-table-loses-values.md)
-- [On a versioned SeaweedFS bucket, every commit log stops after about 1,000 names](bug-versioned-bucket-hangs-commits.md)
-- [A server's clock error during a promotion outlasts its correction](bug-server-clock-error-stops-promoted-backups.md)
+- [An unreadable table blocks its tenant's scheduled fulls](bug-unreadable-table-blocks-table-fulls.md)
 - [A RegionServer's lead of milliseconds makes net changes wait for their backfill](bug-small-clock-lead-defeats-net-changes.md)
-- [A standby was backed up as the primary while a recovery waited](bug-standby-is-backed-up-while-recovery-waits.md)
-- [After a rollback and a takeover, a server confirms a frame whose pack is missing](simulation-store-swap-checks.md)
 - [Idle log doubles a switchover's wait for the clock, and gives a promotion a false warning](bug-clock-lead-doubles-switchover-downtime.md)
+- [A crash of a WAL's writer and all its DataNodes looks like a power loss](bug-crash-looks-like-power-loss.md)
+- [A hung standby NameNode delays every restore (open)](bug-hung-standby-namenode-delays-restores.md)
+- [One hung ZooKeeper follower causes takeovers (open)](bug-hung-zookeeper-follower-causes-takeovers.md)
+- [Three needless gaps and waits that stay](bug-remaining-needless-gaps.md)
+- [The revert of one wide row shows no progress](bug-revert-wide-row-exhausts-heap.md)
 
 ## Fixed
 
@@ -328,7 +327,6 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [An uncovered old version kept a revert from restoring its column](bug-revert-stops-at-uncovered-version.md)
 - [A revert refilled a column that a version delete had emptied](bug-revert-undoes-later-version-delete.md)
 - [A revert emptied columns after their TTL was raised](bug-revert-uses-old-ttl.md)
-- [Reverting one wide row stopped the server](bug-revert-wide-row-exhausts-heap.md)
 - [A revert's write could follow a truncation or drop](bug-revert-write-follows-truncation.md)
 - [A cancelled revert wrote another batch](bug-revert-writes-after-cancel.md)
 - [A revert wrote a value that had been replaced](bug-revert-writes-replaced-value.md)
@@ -546,3 +544,50 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [One slow HDFS call pings every DataNode](bug-slow-call-pings-every-datanode.md)
 - [The slowest server lost every race to commit a full's chunks](bug-slowest-server-loses-chunk-commits.md)
 - [A slow peer kept the agents on a server without the repository](bug-slow-peer-keeps-agents-on-server-without-repository.md)
+- [An adopted tenant's standby stalled after its failback](bug-adopted-tenant-standby-stalls-after-failback.md)
+- [Messages of the commands that change a primary misled](bug-command-messages-mislead.md)
+- [The dev cluster's link outage spared the servers' connections to the source](bug-dev-link-spares-source-connections.md)
+- [An early lease recovery hid a power loss](bug-early-lease-recovery-hides-power-loss.md)
+- [The log enabled a standby table whose directory was lost, and the standby stalled](bug-enable-of-lost-table-directory-stalls-standby.md)
+- [Expiry removed the last copy of unreadable rows and of damaged objects, and could not free a full store](bug-expiry-removes-last-copy.md)
+- [A tenant could not fail back once the source had ended its id](bug-failback-impossible-after-deposed-source-is-dropped.md)
+- [A tenant that had failed back to a rebuilt source lost its id with the spool](bug-failed-back-tenant-loses-id-with-spool.md)
+- [A site's first promotion reported log from before its capture as lost](bug-first-promotion-reports-old-wal-as-lost.md)
+- [A full repository blocked the promotion of a tenant that had switched over](bug-full-repository-blocks-promotion-after-switchover.md)
+- [A full capture shard discarded the log of a small tenant that had not filled it](bug-full-shard-discards-log-of-small-tenant.md)
+- [A small pack's hung write held the lock of all group commits](bug-hung-pack-holds-commit-lock.md)
+- [A server's death during a clone blocked the tenant's erasure for 12 hours](bug-kill-during-clone-blocks-erasure.md)
+- [Under a backlog, the same tables never got a snapshot](bug-later-tenants-never-get-snapshots.md)
+- [One lost checkpoint or commit made a catalog unreadable, and `verify` accepted a missing catalog](bug-lost-catalog-object-loses-backups.md)
+- [One lost commit or checkpoint of a group log lost up to 16 minutes of log](bug-lost-group-commit-loses-confirmed-cut.md)
+- [A standby that lost a WAL stayed healthy](bug-lost-remote-wal-leaves-standby-healthy.md)
+- [One tenant's missing catalog page stopped a server's reports](bug-missing-page-stops-reports.md)
+- [Between the servers' and the agents' upgrade, a promotion never fenced the source](bug-old-agents-disable-promotion-fence.md)
+- [An older repository reloaded a former primary that no applier had written yet](bug-older-repository-reloads-former-primary.md)
+- [A command reported the primary of an older repository](bug-older-repository-reports-false-primary.md)
+- [A paused writer confirmed frames in a log that its tenants had left](bug-paused-writer-confirms-into-lost-log.md)
+- [Several unsealed large WAL entries exhausted a restarted agent's heap](bug-pending-large-entries-exhaust-agent-heap.md)
+- [The gap of a power loss began at an earlier opening](bug-power-loss-gap-begins-at-opening.md)
+- [A promoted tenant's baseline began again when its server restarted](bug-promoted-baseline-restarts-with-server.md)
+- [A source that was promoted during a rejoin lost its name to the promoted copy's id](bug-promoted-source-loses-name-to-branch.md)
+- [A promotion that was reported as refused took a fenced site](bug-refused-promotion-takes-fenced-site.md)
+- [A row processor that refused its write gave its table a gap](bug-refused-row-processor-causes-gap.md)
+- [`check --site remote` accepted a spool outside the encryption zone](bug-remote-check-misses-plaintext-spool.md)
+- [A space limit that was removed just after a change of primary returned](bug-removed-space-limit-returns.md)
+- [One restored MOB table kept every tenant's dropped MOB files](bug-restored-table-keeps-dropped-mob-files.md)
+- [A standby's snapshot hung on a lost file, and blocked the table's reload and promotion](bug-snapshot-blocks-reload-of-damaged-standby.md)
+- [The source reported capture losses of tenants that ran at the remote site](bug-standby-site-reports-capture-loss.md)
+- [`status`, the dashboard and the webhook omitted or misnamed seven things](bug-status-misleads-in-small-ways.md)
+- [A stray file stopped jobs](bug-stray-file-stops-jobs.md)
+- [One offline standby region stopped the remote HFile cleaner and every tenant's snapshots](bug-stuck-standby-snapshot-stops-hfile-cleaner.md)
+- [A switchover waited without limit for a lost site](bug-switchover-outlasts-timeout.md)
+- [After a rollback, the next server confirmed a frame that had no pack](bug-takeover-confirms-frame-without-pack.md)
+- [`tenant pause`, `rebaseline` and `remove` reported an effect that they did not have](bug-tenant-commands-ignore-remote-primary.md)
+- [A tenant that was created during the remote master's start got no standby](bug-tenant-created-during-master-start-gets-no-standby.md)
+- [A tenant that was newer than the second copy could not be promoted](bug-tenant-newer-than-copy-cannot-be-promoted.md)
+- [A lost block of a store's file list kept an intact region offline](bug-unreadable-file-list-keeps-standby-region-offline.md)
+- [A power loss's gap begins at a region's opening, before the writes that survived](bug-power-loss-gap-begins-at-an-opening.md)
+- [A cloned or restored MOB table loses its values](bug-cloned-mob-table-loses-values.md)
+- [On a versioned SeaweedFS bucket, every commit log stops after about 1,000 names](bug-versioned-bucket-hangs-commits.md)
+- [A server's clock error during a promotion outlasts its correction](bug-server-clock-error-stops-promoted-backups.md)
+- [A standby was backed up as the primary while a recovery waited](bug-standby-is-backed-up-while-recovery-waits.md)
