@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.apache.hadoop.hbase.client.RegionInfo;
 import org.apache.hadoop.hbase.zookeeper.ZKUtil;
 import org.apache.hadoop.hbase.zookeeper.ZKUtil.ZKUtilOp;
@@ -55,6 +56,17 @@ final class EditRecordStore {
         change.accept(edits);
       }
       changedRecords.add(this);
+    }
+
+    /** Applies {@code change}, and makes it durable only if it returns true. */
+    void updateAndWriteEdits(Predicate<RequiredEdits> change) throws IOException {
+      synchronized (this) {
+        if (!change.test(edits)) {
+          return;
+        }
+      }
+      changedRecords.add(this);
+      writeChanges();
     }
 
     private synchronized byte[] formatRecord() throws IOException {

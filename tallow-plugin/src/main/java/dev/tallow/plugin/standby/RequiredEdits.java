@@ -30,14 +30,18 @@ final class RequiredEdits {
         .merge(fileNumber.orElse(-sequenceId), sequenceId, Math::max);
   }
 
-  /** Removes the edits up to the sequence id that {@code flushedIds} returns for their family. */
-  void removeFlushedEdits(ToLongFunction<byte[]> flushedIds) {
-    idsByFamily.forEach(
-        (family, ids) -> {
-          long flushedId = flushedIds.applyAsLong(family);
-          ids.values().removeIf(id -> id <= flushedId);
-        });
+  /**
+   * Removes the edits up to the sequence id that {@code flushedIds} returns for their family, and
+   * returns whether there were any.
+   */
+  boolean removeFlushedEdits(ToLongFunction<byte[]> flushedIds) {
+    boolean isChanged = false;
+    for (Map.Entry<byte[], Map<Long, Long>> family : idsByFamily.entrySet()) {
+      long flushedId = flushedIds.applyAsLong(family.getKey());
+      isChanged |= family.getValue().values().removeIf(id -> id <= flushedId);
+    }
     idsByFamily.values().removeIf(Map::isEmpty);
+    return isChanged;
   }
 
   /** Removes an edit of a record that {@link #parseRecord} has returned. */

@@ -43,7 +43,7 @@ final class WalLossDetector {
   /** A write's hooks run in the thread of its request. */
   private static final ThreadLocal<@Nullable Append> LAST_APPEND = new ThreadLocal<>();
 
-  private @Nullable Opening opening;
+  private volatile @Nullable Opening opening;
 
   /** What the previous opening acknowledged, until it has been verified. */
   private @Nullable RequiredEdits unverifiedEdits;
@@ -66,7 +66,7 @@ final class WalLossDetector {
           .updateEdits(
               edits -> {
                 families.forEach(family -> edits.addEdit(family, knownFile, key.getSequenceId()));
-                edits.removeFlushedEdits(family -> getFlushedId(opening.region(), family));
+                removeObsoleteEdits(edits, opening.region());
               });
     }
   }
@@ -148,6 +148,32 @@ final class WalLossDetector {
   private static long getFlushedId(HRegion region, byte[] family) {
     HStore store = region.getStore(family);
     return store == null ? Long.MAX_VALUE : store.getMaxSequenceId().orElse(0);
+  }
+
+  /**
+   * Removes the synced edits that a split may omit, and returns whether any is in no store file.
+   */
+  private static boolean removeObsoleteEdits(RequiredEdits edits, HRegion region) {
+    edits.removeFlushedEdits(family -> getFlushedId(region, family));
+    byte[] regionName = region.getRegionInfo().getEncodedNameAsBytes();
+    // A family without unflushed edits has a negative id, which removes nothing.
+    return edits.removeFlushedEdits(
+        family -> region.getWAL().getEarliestMemStoreSeqNum(regionName, family) - 1);
+  }
+
+  /**
+   * Must follow each in-memory compaction. If it drops the cells of the oldest edits, HBase stops
+   * recovering them, although no store file has their sequence ids.
+   */
+  void pruneRecord() {
+    Opening current = opening;
+    try {
+      if (current != null) {
+        current.record().updateAndWriteEdits(edits -> removeObsoleteEdits(edits, current.region()));
+      }
+    } catch (IOException e) {
+      LOG.warn("A record keeps obsolete edits until the RegionServer's next write of records", e);
+    }
   }
 
   /** HBase has flushed what it replayed. After a failure, each scrub and write verifies again. */
