@@ -90,7 +90,8 @@ final class LostWalCase {
   /** Keeps the loss from the other tests' tenants, and from the standby's mark. */
   private static void flushOtherRegions(Admin admin, ServerName server) throws IOException {
     for (RegionInfo region : admin.getRegions(server)) {
-      if (!region.getTable().equals(TABLE)) {
+      // The meta region has its own WAL, and flushRegion rejects its name.
+      if (!region.getTable().equals(TABLE) && !region.isMetaRegion()) {
         admin.flushRegion(region.getRegionName());
       }
     }
