@@ -61,3 +61,23 @@ An independent reviewer (a model), who did not write a300fc71, compared its [thr
 | `BoundedRetention`, seed 384 | It accepted a `corruption` gap for a frame that was unconfirmed at the swap. | **It accepted a bug, and is restored.** The next server confirms that frame after the swap, without its pack, and the source releases it. [A confirmed frame must be restorable](../docs/internals/group-log.md). The bug is open, with an expected failure in `GroupLogFaultTest`. |
 | `SimulatedOperator`, seed 942 | It releases after a repository swap if a capture loss covers the copy's time. | Kept. The old check rejected [the documented wait](../docs/runbooks.md#the-standby-keeps-its-copy): the standby may have the only copy of those writes. The scenario must lose WALs, but the gap itself is read from the product's catalog. The source can be intact, so the wait is a known issue. |
 | `SimulatedOperator`, an earlier id | It releases the copy of an id that the repository lacks. | Kept. The same runbook requires that release. It needs a repository swap, and a real drop or a spool swap. After both swaps it trusts the product's message. |
+
+## From 233454b0 to 60611db2
+
+An independent reviewer (a model), who wrote none of these changes, read the diff of every modified test, simulation and checker, and the new tests that replace one. It ran no test.
+No test file was deleted, and no pom, `.ci` file, seed or timeout changed. An expected failure that must now pass has the same assertion or more, unless it is listed here. Unchanged tests were only sampled for the effect of the new copies of commits.
+
+| check | change | judgement |
+| --- | --- | --- |
+| The campaign's `EventAudit` | After seed 702 failed, it accepts [a possible power loss](bug-crash-looks-like-power-loss.md) if the campaign ended every DataNode of that WAL. | **Weaker, and wider than it needs to be.** The old check rejected a gap that the [guarantees](../docs/guarantees.md) state. The new one also accepts a DataNode that ended after the lease recovery, when the intact marker must prevent the gap. It neither requires the RegionServer's end nor bounds the gap, which then excuses refused restores. To restore that: require that end, count terminations only up to the WAL's closing, and limit the gap as for other faults. |
+| `GroupLogFaultTest.lostCloseCommitCostsNoEarlierFrame` | It deletes the closing commit, but not its new copy. | **Weaker.** The commit is recreated, so the close is no longer lost. A case that also deletes the copy would restore it. |
+| `CachedObjectRepairTest` | Its old cases are unchanged, and damage a checkpoint or the commits, but not their copies. | **Weaker.** A restart reads the copy, so those cases pass without a repair. A new test covers `verify`, but none the hourly repair of a catalog. The globs `*.checkpoint*` and `*.{commit,copy}` would restore them. |
+| `BranchClockErrorTest` | The expected failure is replaced by `RejoinedIdentityTest.namespaceGetsNoIdFromAClock…`. | Follows [the fix](bug-server-clock-error-stops-promoted-backups.md), but is **weaker**: its stub refuses any time, and no test has a clock that is ahead. To restore it, advance the process's clock by an hour, let the stub compare its argument, and assert the id's time. |
+| `SiteRecordRecoveryTest.lostTermIsFound…` | Both sites are asked, as in `PrimaryService`. | Follows the fix, and is stricter: the standby's idle log must also be revoked. |
+| `MobFileCleanerTest.linkOfACloneIsValid…` | Replaced by `LinkedMobFilesTest`. | Stricter. It asserted a result of HBase that no plugin can change; the new tests read the value after two renames and the archive's cleaning. |
+| `GroupLogFaultTest.frameThatIsConfirmedAfterARollbackAndATakeover…` | Moved to `RevokedFrameTest`. | Stricter: the same fault, and the assertion is no longer conditional. |
+| `LostObjectTest`, `MissingGroupLogTest`, `GroupLogTest` | They select commits by suffix. A commit has one more `create`. | Follows the copies. The same commits are lost or put back, with the same results required. |
+| `LateWriteTest`, `LostCommitTest` | A lost commit also loses its copy. Every commit from the checkpoint on has one, instead of only the newest. | Follows the copies, and is as strict. |
+| `FrameReceiverTest.readerNeverTakesLostFrames…` | It puts the directory's marker back before the fold. | Follows the new wait for a missing directory, with the same assertions. `packsThatStayMissingBecomeAGap` has the case without the marker. |
+| `ThrottledCopyIT` | A deferred space limit must be listed as `Long.MAX_VALUE` instead of absent. | Follows a documented change. The wait's limit and the final quotas are the same. |
+| `PowerLossIT`, `SiteLogTest`, `RowProcessorFenceTest`, `SwitchoverCase`, `SimulatedWalSource` and the others | More cases or assertions; new stubs and arguments. | As strict or stricter. |
