@@ -591,3 +591,4 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [On a versioned SeaweedFS bucket, every commit log stops after about 1,000 names](bug-versioned-bucket-hangs-commits.md)
 - [A server's clock error during a promotion outlasts its correction](bug-server-clock-error-stops-promoted-backups.md)
 - [A standby was backed up as the primary while a recovery waited](bug-standby-is-backed-up-while-recovery-waits.md)
+- [A crash reloaded a standby that has in-memory compaction](bug-in-memory-compaction-gives-false-wal-loss.md)

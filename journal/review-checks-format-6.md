@@ -81,3 +81,5 @@ No test file was deleted, and no pom, `.ci` file, seed or timeout changed. An ex
 | `FrameReceiverTest.readerNeverTakesLostFrames…` | It puts the directory's marker back before the fold. | Follows the new wait for a missing directory, with the same assertions. `packsThatStayMissingBecomeAGap` has the case without the marker. |
 | `ThrottledCopyIT` | A deferred space limit must be listed as `Long.MAX_VALUE` instead of absent. | Follows a documented change. The wait's limit and the final quotas are the same. |
 | `PowerLossIT`, `SiteLogTest`, `RowProcessorFenceTest`, `SwitchoverCase`, `SimulatedWalSource` and the others | More cases or assertions; new stubs and arguments. | As strict or stricter. |
+
+The three weaker unit tests have since been restored as the table says. The campaign's check is still wider than it needs to be.

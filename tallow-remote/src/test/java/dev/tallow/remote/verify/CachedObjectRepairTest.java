@@ -84,7 +84,11 @@ class CachedObjectRepairTest {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"tenants/*/catalog/*.checkpoint", "tenants/*/catalog/*.commit", "keys/acme*/*"})
+      strings = {
+        "tenants/*/catalog/*.checkpoint*",
+        "tenants/*/catalog/*.{commit,copy}",
+        "keys/acme*/*"
+      })
   void verificationWritesThemAgain(String glob) throws IOException {
     damageFiles(glob);
 
@@ -94,7 +98,7 @@ class CachedObjectRepairTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"tenants/*/catalog/*.checkpoint", "keys/acme*/*"})
+  @ValueSource(strings = {"tenants/*/catalog/*.checkpoint*", "keys/acme*/*"})
   void serverWritesThemAgainWithinAnHour(String glob) throws IOException {
     Scrubber scrubber =
         new Scrubber(fixture.repository, () -> new Settings(Map.of()), fixture.clock);

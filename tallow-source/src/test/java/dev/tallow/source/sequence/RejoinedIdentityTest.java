@@ -25,6 +25,7 @@ import dev.tallow.source.spool.CappedSpool;
 import dev.tallow.source.spool.TenantSpool;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
@@ -40,12 +41,13 @@ class RejoinedIdentityTest {
   private static final TenantId TENANT = new TenantId("a", 7);
   private static final long DROP_TIME = 100;
   private static final long BARRIER_TIME = 200;
+  private static final long SITE_TIME = 1_000_000;
 
   private final Map<Long, Long> incarnationsByNamespaceId = new HashMap<>();
   private long namespaceId = 1;
   private SiteRecord siteRecord;
   private long recordVersion;
-  private boolean isClockWrong;
+  private long processTime = SITE_TIME;
   private TenantSpool queue;
   private TenantIdentity identity;
 
@@ -75,13 +77,13 @@ class RejoinedIdentityTest {
     CaptureClock.Barrier barrier = () -> OptionalLong.of(BARRIER_TIME);
     CaptureClock captureClock =
         Reflection.newProxy(CaptureClock.class, (proxy, method, arguments) -> barrier);
-    queue = new CappedSpool(storage, () -> settings, InstantSource.system()).open(TENANT.name());
-    identity =
-        new TenantIdentity(TENANT.name(), source, shards, captureClock, InstantSource.system());
+    InstantSource clock = () -> Instant.ofEpochMilli(processTime);
+    queue = new CappedSpool(storage, () -> settings, clock).open(TENANT.name());
+    identity = new TenantIdentity(TENANT.name(), source, shards, captureClock, clock);
   }
 
   private Object answerCall(String method, Object[] arguments) throws IOException {
-    if (method.equals("verifyTime") && isClockWrong) {
+    if (method.equals("verifyTime") && (long) arguments[0] != SITE_TIME) {
       throw new IOException("no other clock confirms this time");
     }
     return switch (method) {
@@ -127,14 +129,14 @@ class RejoinedIdentityTest {
 
   @Test
   void namespaceGetsNoIdFromAClockThatTheSiteContradicts() throws IOException {
-    isClockWrong = true;
+    processTime = SITE_TIME + 3_600_000;
     assertThatIOException().isThrownBy(() -> runSteps(BARRIER_TIME));
     assertThat(queue.refresh().tenant()).isNull();
 
-    isClockWrong = false;
+    processTime = SITE_TIME;
     runSteps(BARRIER_TIME);
 
-    assertThat(queue.refresh().tenant()).isNotNull();
+    assertThat(queue.refresh().tenant().incarnation()).isEqualTo(SITE_TIME);
   }
 
   @Test

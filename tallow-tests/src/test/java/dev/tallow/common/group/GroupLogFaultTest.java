@@ -250,7 +250,9 @@ class GroupLogFaultTest extends GroupLogFixture {
             .filter(name -> name.endsWith(".commit"))
             .sorted()
             .toList();
-    store.delete(log + "/" + names.get(names.size() - 1));
+    String close = log + "/" + names.get(names.size() - 1);
+    store.delete(close);
+    store.delete(close.replace(".commit", ".copy"));
 
     first.commitFrame(ACME, createFrame(ACME, 20));
 
