@@ -83,3 +83,5 @@ No test file was deleted, and no pom, `.ci` file, seed or timeout changed. An ex
 | `PowerLossIT`, `SiteLogTest`, `RowProcessorFenceTest`, `SwitchoverCase`, `SimulatedWalSource` and the others | More cases or assertions; new stubs and arguments. | As strict or stricter. |
 
 The three weaker unit tests have since been restored as the table says. The campaign's check is still wider than it needs to be.
+
+`HazardIT.h7Unchecked…` made hooks throw with a stray name, which the plugin now ignores. Its new name has the right form and overflows a long. Another independent reviewer (a model) found it as strict, by reading.

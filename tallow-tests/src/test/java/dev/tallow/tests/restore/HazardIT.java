@@ -280,8 +280,9 @@ class HazardIT extends RestoreScenarioBase {
     TableName table = tenant.getTable("t");
     Set<ServerName> servers = Set.copyOf(admin.getRegionServers());
     ServerName master = admin.getMaster();
-    // The region's and the master's hooks throw NumberFormatException on this name.
-    Path invalid = new Path(new Path(cluster.getSpoolUri()), "control/generations/throwing/t/x.y");
+    // The region's and the master's hooks throw NumberFormatException: the value exceeds a long.
+    String name = "control/generations/throwing/t/1000000000000000000.9999999999999999999";
+    Path invalid = new Path(new Path(cluster.getSpoolUri()), name);
     fileSystem.createNewFile(invalid);
     admin.disableTable(table);
     admin.truncateTable(table, false);
