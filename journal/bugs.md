@@ -592,3 +592,4 @@ Each file has the finder, the symptom, the cause, and the fix with its cost and 
 - [A server's clock error during a promotion outlasts its correction](bug-server-clock-error-stops-promoted-backups.md)
 - [A standby was backed up as the primary while a recovery waited](bug-standby-is-backed-up-while-recovery-waits.md)
 - [A crash reloaded a standby that has in-memory compaction](bug-in-memory-compaction-gives-false-wal-loss.md)
+- [Servers could not reach a rebuilt source until its ZooKeeper had caught up](bug-rebuilt-zookeeper-refuses-servers.md)

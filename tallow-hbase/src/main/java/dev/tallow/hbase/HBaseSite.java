@@ -34,6 +34,7 @@ import org.apache.hadoop.hbase.ipc.RpcControllerFactory;
 import org.apache.hadoop.hbase.security.UserProvider;
 import org.apache.hadoop.hbase.util.CommonFSUtils;
 import org.apache.hadoop.hbase.util.FSUtils;
+import org.apache.hadoop.hbase.zookeeper.ReadOnlyZKClient;
 import org.apache.hadoop.hbase.zookeeper.ZKConfig;
 import org.apache.zookeeper.client.ZKClientConfig;
 import org.jspecify.annotations.Nullable;
@@ -82,10 +83,15 @@ public final class HBaseSite implements Closeable {
   /**
    * Like {@link #load}, in a process of the other site. Hadoop caches clients by their
    * nameservice's name, which both sites may share.
+   *
+   * <p>The ZooKeeper of a rebuilt site refuses every client that has seen a later transaction.
+   * HBase replaces its client only when it is idle, so the pause between two retries must count.
    */
   public static HBaseSite loadOtherSite(Settings settings, Setting<String> setting) {
     return load(settings, setting)
-        .deriveSite(Map.of("fs.hdfs.impl.disable.cache", "true"), Map.of());
+        .deriveSite(
+            Map.of("fs.hdfs.impl.disable.cache", "true", ReadOnlyZKClient.KEEPALIVE_MILLIS, "100"),
+            Map.of());
   }
 
   /** Like {@link #load}, but an unreachable cluster fails a call in seconds. */
