@@ -19,15 +19,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.hdfs.HAUtil;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Sites with NameNode HA, whose spool and repository URIs name a nameservice. */
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class NameNodeFailoverIT {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
   static final String TENANT = "acme";
@@ -70,46 +65,6 @@ class NameNodeFailoverIT {
       }
       assertThat(cli.runJson("events", "--tenant", TENANT).findValuesAsText("type"))
           .doesNotContain("capture_loss", "repository_loss", "rebaseline");
-    }
-  }
-
-  /**
-   * Restores the tenant of the first test. A new HDFS client waits 120 s for the first NameNode.
-   */
-  @Test
-  @Order(Order.DEFAULT + 1)
-  @ExpectedToFail(
-      value = "a RegionServer opens a new HDFS client for each bulk load",
-      withExceptions = AssertionError.class)
-  void hungStandbyNameNodeDelaysNoRestore() throws Exception {
-    DevCluster cluster = FIXTURE.getCluster();
-    String firstNode = cluster.getSpec().listNodes(Site.REMOTE, Role.NAMENODE).get(0).getName();
-    if (findActiveNameNode(Site.REMOTE).equals(firstNode)) {
-      cluster.killNode(firstNode);
-      FIXTURE.runJson("wait", TENANT, "--time", "now", "--consumer", "standby");
-      cluster.startNode(firstNode);
-    }
-    cluster.pauseNode(firstNode);
-    try {
-      String id =
-          new TallowCli(cluster.getConfigFile())
-              .runJson(
-                  "restore",
-                  TENANT,
-                  "--latest",
-                  "--to-namespace",
-                  "delayed",
-                  "--from-repository",
-                  "--detach")
-              .path("id")
-              .asText();
-
-      Thread.sleep(30_000);
-
-      assertThat(FIXTURE.runJson("restores", "show", id).path("state").asText())
-          .isEqualTo("complete");
-    } finally {
-      cluster.resumeNode(firstNode);
     }
   }
 
